@@ -39,7 +39,7 @@ func start(t *testing.T, peers, popular int) network {
 	t.Helper()
 	share := float64(popular) / float64(peers)
 	c, err := cluster.Start(t.Context(), cluster.Options{
-		Header: trace.Header{Nodes: peers, Epoch: epochSeconds, Epochs: 1, Popular: share, Rare: 0.4 * share, Schemes: []string{"stamp", "claim"}},
+		Header: trace.Header{Nodes: peers, Epoch: epochSeconds, Window: 3600, Epochs: 1, Popular: share, Rare: 0.4 * share, Schemes: []string{"stamp", "claim"}},
 		Bin:    clustertest.Bin(t), Partitions: cluster.None, Start: time.Now().Truncate(time.Second),
 	})
 	must(t, err)

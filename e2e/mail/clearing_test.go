@@ -31,7 +31,7 @@ The next issue will have the accounts, and a report on the state of the roof.
 // Members 5 and 6 lie, which is as many as may.
 func TestANewsletterIsClearedEverywhereDespiteLiarsAndFaults(t *testing.T) {
 	t.Parallel()
-	n, spam := startWithPortsAndEpoch(t, 15), letter("watches.example", 0, pitch)
+	n, spam := startWithPortsAnd(t, lapsing(15)), letter("watches.example", 0, pitch)
 	key, spamKey, digest := keysOf(t, parishNews, "")[0], keysOf(t, spam, "")[0], pyzorDigest(t, parishNews)
 	file := putFile(t, t.TempDir(), "news.eml", parishNews)
 	rawSpamKey, _ := hex.DecodeString(spamKey)

@@ -43,7 +43,7 @@ func (n network) list(keys ...string) {
 func TestAnExportServesRbldnsdAndRspamd(t *testing.T) {
 	t.Parallel()
 	const own = peers - 1
-	n, dir, digests := startWithPortsAndEpoch(t, 8), openDir(t), map[string]string{}
+	n, dir, digests := startWithPortsAnd(t, lapsing(8)), openDir(t), map[string]string{}
 	for _, word := range []string{"missed", "lapsed", "allowed", "cleared", "listed"} {
 		digests[word] = pyzorDigest(t, bulkMail(word))
 	}

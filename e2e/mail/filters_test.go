@@ -31,8 +31,7 @@ type filter func(message string) (header string, score float64)
 func testFilter(t *testing.T, scores bool, start func(t *testing.T, scanPort string) filter) {
 	t.Parallel()
 	const own = threshold - 1
-	short := header("claim")
-	short.Epoch = 15
+	short := lapsing(15)
 	n, choir := startWith(t, cluster.Options{Header: short}), newOpendkim(t, "choir.example")
 	port := freeAddress(t)
 	milter := startDaemon(t, "tallyfold", "milter", "--dir", n.nodeDir(own), "--listen", freeAddress(t), "--scan", port, "--resolver", serveKeys(t, choir))

@@ -167,8 +167,7 @@ func TestAKnownSenderIsNeverMarked(t *testing.T) {
 
 func TestAListingIsRememberedAcrossACrash(t *testing.T) {
 	t.Parallel()
-	short := header("claim")
-	short.Epoch = 10
+	short := lapsing(10)
 	n := startWith(t, cluster.Options{Header: short})
 	r := n.relay(6, relayOptions{flags: []string{"--claim-action", "reject"}})
 	key := keysOf(t, personalised(6), "")[0]

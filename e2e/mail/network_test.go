@@ -41,7 +41,14 @@ func start(t testing.TB, schemes ...string) network {
 }
 
 func header(schemes ...string) trace.Header {
-	return trace.Header{Nodes: peers, Epoch: epochSeconds, Epochs: 1, Popular: 5.0 / peers, Rare: 2.0 / peers, Schemes: schemes}
+	return trace.Header{Nodes: peers, Epoch: epochSeconds, Window: 3600, Epochs: 1, Popular: 5.0 / peers, Rare: 2.0 / peers, Schemes: schemes}
+}
+
+// lapsing is for a test that sends copies until one is only remembered. Within a window, each would have the message listed again.
+func lapsing(epoch float64) trace.Header {
+	h := header("claim")
+	h.Epoch, h.Window = epoch, 0
+	return h
 }
 
 func startWith(t testing.TB, o cluster.Options) network {

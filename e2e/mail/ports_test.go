@@ -15,6 +15,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/lab/cluster"
+	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -23,13 +24,11 @@ const dnsSecret = "6b1f0c9e7a5d4c3b2a190807"
 // startWithPorts runs a network of claims in which every node has both ports open.
 func startWithPorts(t *testing.T) network {
 	t.Helper()
-	return startWithPortsAndEpoch(t, epochSeconds)
+	return startWithPortsAnd(t, header("claim"))
 }
 
-func startWithPortsAndEpoch(t *testing.T, seconds float64) network {
+func startWithPortsAnd(t *testing.T, h trace.Header) network {
 	t.Helper()
-	h := header("claim")
-	h.Epoch = seconds
 	return startWith(t, cluster.Options{Header: h, Configure: func(c *home.Config) {
 		c.Pyzor.Listen, c.DNS.Listen, c.DNS.Secret = freeAddress(t), freeAddress(t), dnsSecret
 	}})
@@ -38,7 +37,7 @@ func startWithPortsAndEpoch(t *testing.T, seconds float64) network {
 func TestThePortsAnswerFromMemory(t *testing.T) {
 	t.Parallel()
 	const last = peers - 1
-	n, spam := startWithPortsAndEpoch(t, 10), bulkMail("clocks")
+	n, spam := startWithPortsAnd(t, lapsing(10)), bulkMail("clocks")
 	digest, rspamd, site := pyzorDigest(t, spam), n.startRspamd(last), spamAssassinSite(t)
 	putFile(t, site, "pyzor.cf", fmt.Sprintf("pyzor_options --homedir %s\n", n.pyzorHome(last)))
 	for i := range threshold {

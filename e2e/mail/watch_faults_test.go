@@ -18,7 +18,7 @@ import (
 func TestWatchMissesNoCopyAndNamesNoOtherWhileItsNodeFails(t *testing.T) {
 	t.Parallel()
 	const own = peers - 1
-	n, due := startWithPortsAndEpoch(t, 8), map[string]string{}
+	n, due := startWithPortsAnd(t, lapsing(8)), map[string]string{}
 	watcher := startDaemon(t, "tallyfold", "watch", "--json", "--dir", n.nodeDir(own))
 	nothing := func(int) error { return nil }
 	for round, fault := range []struct{ begin, end func(int) error }{{nothing, nothing}, {n.Kill, n.Restart}, {n.Pause, n.Resume}, {n.Kill, n.Restart}} {
