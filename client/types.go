@@ -250,6 +250,7 @@ type Status struct {
 	PendingReports int               `json:"pending_reports" doc:"Its own reports that are not yet saved."`
 	HeldBack       int               `json:"held_back" doc:"Those of them that wait to be sent, since the network cannot carry them yet."`
 	Pace           float64           `json:"pace" doc:"How many reports a second the network now takes from each peer."`
+	Tempo          float64           `json:"tempo" doc:"How many times longer than usual this node takes over its ticks and turns, to save CPU: from 1 to 4."`
 	TalliedReports int               `json:"tallied_reports" doc:"Others' reports that it keeps as a member."`
 	CatchingUp     bool              `json:"catching_up" doc:"As a member, it may lack saved reports, and signs no count."`
 	LogDamaged     bool              `json:"log_damaged" doc:"Its log was found damaged."`

@@ -102,7 +102,7 @@ def describe_roles(before: dict[int, Reading], after: dict[int, Reading]) -> str
 
 def describe_strain(readings: dict[int, Reading]) -> str:
     statuses = [r.status for r in readings.values() if r.role != "liar" and r.status]
-    medians = [f"{name} {median(s.get(name, 0) for s in statuses):.0f}" for name in ("pace", "round_trip_ms", "update_lag_ms")]
+    medians = [f"{name} {median(s.get(name, 0) for s in statuses):g}" for name in ("tempo", "pace", "round_trip_ms", "update_lag_ms")]
     stale = Counter(s["why"][:30] for s in statuses if "why" in s)
     return ", ".join(medians + [f"{n} {why}" for why, n in stale.most_common(2)])
 

@@ -38,7 +38,6 @@ type surroundings struct {
 	mesh        mesh
 	syncLog     func() error
 	awaitsRead  func() bool          // the machine waits for a disk that gives errors
-	crowded     func() bool          // as in peer.Config
 	keepRoster  func(*roster.Roster) // for each new version
 	saveRosters func() error         // the part of that which a client must wait for
 	allowed     *allow.File
@@ -72,6 +71,8 @@ type driver struct {
 	questions map[uint64]chan peer.Tally
 	counts    counts
 	load      loadRecord
+
+	sharesSyncs bool // as in peer.Effects
 }
 
 // news is what a client that follows the list is woken for.
@@ -93,7 +94,7 @@ func newDriver(m peer.Machine, s surroundings) *driver {
 }
 
 // run returns once ctx is done and no write is in progress.
-func (d *driver) run(ctx context.Context, awaitTick func(every time.Duration)) {
+func (d *driver) run(ctx context.Context, sleep func(time.Duration)) {
 	defer d.writing.Wait()
 	d.writing.Go(func() {
 		for {
@@ -106,16 +107,12 @@ func (d *driver) run(ctx context.Context, awaitTick func(every time.Duration)) {
 		}
 	})
 	for ctx.Err() == nil {
-		if dozes := d.tick(); dozes {
-			awaitTick(2 * peer.TickEvery)
-		} else {
-			awaitTick(peer.TickEvery)
-		}
+		sleep(d.tick() - d.now().Mono)
 	}
 }
 
 // tick keeps the lock until its frames have left. They may hold the last copies of reports that the next sync calls saved.
-func (d *driver) tick() (dozes bool) {
+func (d *driver) tick() (next time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	// One reading dates the whole tick. If the process is paused halfway, what
@@ -127,12 +124,13 @@ func (d *driver) tick() (dozes bool) {
 	d.perform(fx)
 	d.counts.ticks++
 	end := d.now()
-	if end.Mono-now.Mono > peer.TickEvery {
+	if end.Mono-now.Mono > peer.TickEvery+fx.Rest {
 		d.counts.lateTicks++
 	}
 	d.publish(end)
 	d.sampleLoad(end)
-	return fx.Doze
+	d.sharesSyncs = fx.SharesSyncs
+	return now.Mono + peer.TickEvery + fx.Rest
 }
 
 func (d *driver) perform(fx peer.Effects) {

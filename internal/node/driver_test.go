@@ -212,9 +212,9 @@ func TestAClientsSyncDoesNotWaitForATick(t *testing.T) {
 
 func TestOnACrowdedMachineOnlyACallThatFollowsASyncCausesOne(t *testing.T) {
 	withRig(t, func(t *testing.T, r *rig) {
-		r.tick(func() { r.driver.crowded = func() bool { return true } })
+		r.tick(func() { r.effects.SharesSyncs = true })
 		for i, waits := range []bool{true, false} {
-			r.driver.With(func(clock.Time, peer.Machine) { r.effects.Sync = true })
+			r.driver.With(func(clock.Time, peer.Machine) { r.effects = peer.Effects{Sync: true, SharesSyncs: true} })
 			go func() { r.disk <- nil }()
 			began := time.Now()
 			if err := r.driver.AwaitDurable(t.Context(), peer.Mark(i+1)); err != nil || time.Since(began) > 0 != waits {

@@ -55,7 +55,7 @@ func (d *driver) AwaitDurable(ctx context.Context, mark peer.Mark) error {
 
 // syncsAtOnce says whether a client gets a sync of its own. On a crowded machine only one does that may be sending call after call.
 func (d *driver) syncsAtOnce(now clock.Time) bool {
-	return d.crowded == nil || !d.crowded() || now.Mono < d.syncedAt+peer.TickEvery
+	return !d.sharesSyncs || now.Mono < d.syncedAt+peer.TickEvery
 }
 
 func (d *driver) Syncing() time.Duration {

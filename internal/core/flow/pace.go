@@ -28,8 +28,8 @@ type Signs struct {
 	Most, Few Pace
 	// Strain is the longest that work has waited anywhere in the peer, over how long it may.
 	Strain float64
-	// Starved says that its own ticks are late. CutOff says that it is spared work, so low strain shows nothing.
-	Starved, CutOff bool
+	// Pressed and Starved are as in Metronome. CutOff says that it is spared work, so low strain shows nothing.
+	Pressed, Starved, CutOff bool
 	// These are reports a second. Carried is what it has taken from the mean holder, and Planned what the roster expects.
 	// Half of all came from holders who sent Loud or more.
 	Carried, Planned, Loud float64
@@ -41,33 +41,22 @@ type Signs struct {
 // The zero value is that of a peer that keeps up.
 type Pacer struct {
 	Pace, Word Pace
-	// Pressed says that the peer has lately been strained or starved.
-	Pressed bool
 	// Tight says that it has little room now, and that its neighbours hold mail back too.
 	Tight bool
-	// Lost is how far the clock of progress has fallen behind the monotonic one.
-	Lost time.Duration
 
 	gap float64 // the seconds between a holder's reports that it can afford, once its backlog has gone
 	// carried is the mean of the last few turns' Signs.Carried, and peak the most that this has lately been.
 	carried, peak float64
 
-	starved float64 // by how much the least pace is divided
-
-	tickedAt, pressedAt, pressedUntil time.Duration
+	starved    float64 // by how much the least pace is divided
+	pressedFor time.Duration
 }
 
-// Tick keeps the clock of progress.
-func (p *Pacer) Tick(now time.Duration) {
-	if passed := now - p.tickedAt; p.Pressed {
-		p.Lost += passed - passed/params.MaxStretch
-	}
-	p.tickedAt = now
-}
+// Holds says whether mail is held back, if a quarter of the neighbours can afford some pace.
+func (p *Pacer) Holds(few Pace) bool { return few.PerSecond() < params.LoosePace*p.carried }
 
 // Set ends a turn.
 func (p *Pacer) Set(s Signs) {
-	now := p.tickedAt
 	if p.starved = p.starved / 2; s.Starved {
 		p.starved = params.StarvedFactor
 	}
@@ -76,25 +65,22 @@ func (p *Pacer) Set(s Signs) {
 	p.carried += (s.Carried - p.carried) / turnsAveraged
 	p.peak = max(p.peak*fading, p.carried, s.Carried/2, least)
 
-	late, spared := s.Strain > 1 || s.Starved, s.CutOff || s.Few.PerSecond() < params.LoosePace*p.carried
-	if p.Pressed && (late || spared) {
-		p.pressedUntil = now + params.PressedFor
-	} else if late { // One hiccup should cost little.
-		p.pressedAt, p.pressedUntil = now, now+3*params.PaceEvery
+	if p.pressedFor += params.PaceEvery; !s.Pressed {
+		p.pressedFor = 0
 	}
 	most := PaceOf(1.9 * p.Pace.PerSecond()) // A backlog must not go all at once.
-	if p.Pressed = now < p.pressedUntil; p.Pressed {
+	if s.Pressed {
 		p.Pace = min(max(s.Most, most), PaceOf(least))
 	} else { // Liars can be most of one peer's neighbours, or the quarter that says most.
 		p.Pace = min(max(s.Few, min(p.Word, p.Pace), most), PaceOf(s.Planned))
 	}
-	if p.Tight = p.Pressed && s.Strain > 0.7 && s.Most.PerSecond() < 2*params.LoosePace*p.peak; s.CutOff && p.Pressed { // All that the cut holds up will come at once.
+	if p.Tight = s.Pressed && s.Strain > 0.7 && s.Most.PerSecond() < 2*params.LoosePace*p.peak; s.CutOff && s.Pressed { // All that the cut holds up will come at once.
 		p.gap, p.Word = max(p.gap, 1/s.Planned), max(p.Word, PaceOf(s.Planned))
 		return
 	}
 	p.Word = PaceOf(max(least, p.afford(s)))
 	// When all holders surge together, their words wait behind their mail.
-	if s.Carried > 2*s.Planned && s.Strain > 1 && now < p.pressedAt+params.Lag {
+	if s.Carried > 2*s.Planned && s.Strain > 1 && p.pressedFor <= params.Lag {
 		p.Pace = max(p.Pace, min(p.Word, PaceOf(s.Planned)))
 	}
 }
@@ -106,7 +92,7 @@ func (p *Pacer) afford(s Signs) float64 {
 	strain := min(s.Strain, 2)
 	gap := max(p.gap, math.Sqrt(p.gap/max(p.Pace.PerSecond(), p.peak))) // A rate far above the pace has not been tried.
 	gap = max(gap+step*(strain-1)/p.peak, gap/math.Sqrt2, 1.0/params.TopPace)
-	if p.Pressed && strain > easy {
+	if s.Pressed && strain > easy {
 		gap = max(gap, strain/params.LoosePace/max(p.peak, s.Carried))
 	} else if !s.Starved && p.starved > 1.0/64 { // Starvation has just ended. Machines are chosen to carry the planned mail.
 		gap = min(gap, max(p.gap/math.Sqrt2, 1/s.Planned))

@@ -16,6 +16,7 @@ const plannedMail = 14
 // A plant is a network of like peers with one queue. Words reach the neighbours a turn late.
 type plant struct {
 	flow.Pacer
+	flow.Metronome
 	now     time.Duration
 	heard   flow.Pace
 	backlog float64
@@ -38,9 +39,19 @@ func turnsIn(seconds int) int { return seconds * int(time.Second/params.PaceEver
 
 func (p *plant) turn(s flow.Signs) {
 	s.Most, s.Few, s.Planned = max(s.Most, p.heard), max(s.Few, p.heard), plannedMail
-	p.now, p.heard = p.now+params.PaceEvery, p.Word
-	p.Tick(p.now)
-	p.Set(s)
+	p.heard = p.Pacer.Word
+	p.pass(s)
+}
+
+// pass is a turn of ticks that are on time.
+func (p *plant) pass(s flow.Signs) {
+	for range params.PaceEvery / params.Tick {
+		p.now += params.Tick
+		p.Tick(p.now)
+	}
+	p.Metronome.Set(0, s.Strain > 1 || s.Starved, p.Holds(s.Few))
+	s.Pressed = p.Pressed()
+	p.Pacer.Set(s)
 }
 
 func TestThePaceSettlesNearCapacityAndComesBack(t *testing.T) {
@@ -51,7 +62,7 @@ func TestThePaceSettlesNearCapacityAndComesBack(t *testing.T) {
 			if mean, longest := p.run(300, times*capacity, capacity); mean < 0.9*capacity || longest > 2 {
 				t.Errorf("offered %v times %v, it carried %.1f, up to %.1f s late", times, capacity, mean, longest)
 			}
-			if p.run(20, capacity/2, capacity); p.Pressed || p.Pace.PerSecond() < 4*capacity {
+			if p.run(20, capacity/2, capacity); p.Pressed() || p.Pace.PerSecond() < 4*capacity {
 				t.Errorf("20 s after %v times %v, the pace is %.0f", times, capacity, p.Pace.PerSecond())
 			}
 		}
@@ -70,9 +81,8 @@ func TestWordsSlowAPeerThatKeepsUpOnlySoFar(t *testing.T) {
 		"most, when it is starved": {flow.Signs{Most: slowest, Starved: true}, plannedMail * params.LeastPaceShare / params.StarvedFactor},
 		"none, when it is behind":  {flow.Signs{Strain: 2}, params.TopPace},
 	} {
-		var p flow.Pacer
-		tc.signs.Planned = plannedMail
-		if p.Set(tc.signs); p.Pace != flow.PaceOf(tc.want) {
+		var p plant
+		if p.turn(tc.signs); p.Pace != flow.PaceOf(tc.want) {
 			t.Errorf("%s: the pace is %.1f, and should be %v", name, p.Pace.PerSecond(), tc.want)
 		}
 	}
@@ -95,9 +105,7 @@ func TestAQuarterWhoUrgeCannotMakeThePaceLeap(t *testing.T) {
 	p.run(40, 500, 50)
 	for range turnsIn(30) {
 		before := p.Pace.PerSecond()
-		p.now += params.PaceEvery
-		p.Tick(p.now)
-		if p.Set(flow.Signs{Most: p.Word, Carried: before, Planned: plannedMail}); p.Pace.PerSecond() > 2*before {
+		if p.pass(flow.Signs{Most: p.Pacer.Word, Carried: before, Planned: plannedMail}); p.Pace.PerSecond() > 2*before {
 			t.Fatalf("it went from %.0f to %.0f", before, p.Pace.PerSecond())
 		}
 	}
@@ -130,10 +138,15 @@ func TestProgressIsSlowOnlyWhileAPeerIsPressed(t *testing.T) {
 	var p plant
 	p.turn(flow.Signs{Strain: 2})
 	p.turn(flow.Signs{Strain: 2})
-	p.run(60, 0, 1)
-	const pressed = params.PaceEvery + params.PressedFor
-	if want := pressed - pressed/params.MaxStretch; p.Lost != want {
-		t.Errorf("it lost %v, and should %v", p.Lost, want)
+	pressed := p.Lost
+	p.run(5, 0, 1)
+	if lost, want := p.Lost-pressed, 5*time.Second-5*time.Second/params.MaxStretch; lost != want {
+		t.Errorf("it lost %v, and should %v", lost, want)
+	}
+	p.run(10, 0, 1)
+	eased := p.Lost
+	if p.run(45, 0, 1); p.Lost != eased {
+		t.Errorf("from 15 s after the strain, it lost %v", p.Lost-eased)
 	}
 }
 
@@ -146,7 +159,7 @@ func TestOneLateTurnPressesAPeerOnlyBriefly(t *testing.T) {
 			t.Fatalf("its neighbours can afford any pace, and it goes at %.0f", p.Pace.PerSecond())
 		}
 	}
-	if p.Pressed {
+	if p.Pressed() {
 		t.Error("it is still pressed")
 	}
 }

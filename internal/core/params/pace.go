@@ -19,14 +19,17 @@ const (
 	MaxTempo = 4
 	// MaxStretch is how many times slower the clock of progress runs meanwhile.
 	MaxStretch = 4
-	// LateTick is the mean time between the ticks of a peer that is starved.
-	LateTick = 3 * Tick
+	// A peer needs a tempo of as many times LateStep as its ticks are late. Over PressedTempo it also puts off what can wait.
+	LateStep     = 8 * time.Millisecond
+	PressedTempo = 2
+	// TempoEase is how far the tempo comes back in a turn: all the way in 15 s.
+	TempoEase = 0.1
 	// These make a strain of one: a message's wait for its turn, a plain listing's at a juror,
-	// a sync's length, and the age of the last pulse or head. Each is well short of what would make a peer stale.
+	// a sync's length, and a tick's lateness. Each is well short of what would make a peer stale.
 	LateMessage = Heartbeat / 2
 	LateListing = Stuck + Heartbeat/2
 	LateSync    = Lag / 2
-	LateList    = Idle + Heartbeat
+	LateTick    = 3 * Tick
 	// NamesPerTry is how many names in a probe take as much of the pace as one report.
 	NamesPerTry = 32
 )

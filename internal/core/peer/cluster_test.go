@@ -46,7 +46,6 @@ type node struct {
 	dials   map[roster.ID]bool // has every peer that it lets in
 	up      map[roster.ID]bool
 	syncErr error
-	crowded bool
 	epoch   uint64 // the highest that it has answered with
 	tallies []peer.Tally
 }
@@ -76,7 +75,7 @@ func (c *cluster) start(n *node) {
 	n.started, n.dials, n.up = c.wall, nil, map[roster.ID]bool{}
 	n.Peer = rulestest.Must(peer.New(peer.Config{
 		Genesis: c.net.Genesis, Network: c.net.Network, Rosters: n.rosters,
-		Keys: []*sig.PrivateKey{n.key}, Log: n.log, Seed: [32]byte{byte(n.id)}, Crowded: func() bool { return n.crowded },
+		Keys: []*sig.PrivateKey{n.key}, Log: n.log, Seed: [32]byte{byte(n.id)},
 	}, c.now(n)))
 	c.relink()
 }

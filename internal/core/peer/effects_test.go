@@ -2,8 +2,10 @@ package peer_test
 
 import (
 	"testing"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
@@ -41,7 +43,7 @@ func TestOnlyAPeerWithoutMailOrDoubtDozes(t *testing.T) {
 	dozes := func() bool {
 		effects := n.Tick(c.now(n))
 		c.perform(n, effects)
-		return effects.Doze
+		return effects.Rest >= params.Tick
 	}
 	for _, stir := range []struct {
 		name string
@@ -63,18 +65,24 @@ func TestOnlyAPeerWithoutMailOrDoubtDozes(t *testing.T) {
 func TestACrowdedPeerDozesAndSyncsItsMailWithinTheGap(t *testing.T) {
 	c := newCluster(seven)
 	check(t, c.until(c.nodes, c.fresh))
-	n, syncs := c.nodes[0], 0
-	n.crowded = true
-	const ticks = int(2 * params.SyncGap / params.Tick)
-	for item := range ticks {
-		c.wall = c.wall.Add(params.Tick)
-		check(t, c.observe(n, rulestest.Item(item)))
+	n, rest, syncs := c.nodes[0], time.Duration(0), 0
+	tickLate := func() peer.Effects {
+		c.wall = c.wall.Add(params.Tick + rest + 3*params.LateStep)
 		effects := n.Tick(c.now(n))
-		if c.perform(n, effects); !effects.Doze {
-			t.Fatal("it does not doze")
-		}
-		if effects.Sync {
+		c.perform(n, effects)
+		rest = effects.Rest
+		return effects
+	}
+	for range 30 {
+		tickLate()
+	}
+	for item, end := 0, c.wall.Add(2*params.SyncGap); c.wall.Before(end); item++ {
+		check(t, c.observe(n, rulestest.Item(item)))
+		if tickLate().Sync {
 			syncs++
+		}
+		if rest < params.Tick {
+			t.Fatal("it does not doze")
 		}
 	}
 	if syncs < 2 || syncs > 3 {

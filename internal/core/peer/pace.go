@@ -24,7 +24,6 @@ type pacing struct {
 
 	// These count from setAt.
 	intake flow.Intake
-	ticks  int
 	setAt  time.Duration
 }
 
@@ -61,7 +60,7 @@ func (p *Peer) fetchUpdates() {
 func (p *Peer) keepPace() {
 	c, t := &p.pacing, p.ownTerm()
 	passed := p.now.Mono - c.setAt
-	if c.ticks++; passed < params.PaceEvery {
+	if passed < params.PaceEvery {
 		return
 	}
 	sizes := t.rules.Roster.Sizes
@@ -71,19 +70,18 @@ func (p *Peer) keepPace() {
 	c.all = p.links.Load(p.now.Mono, p.neighbours())
 	signs := flow.Signs{
 		Most: c.all.Most, Few: c.all.Few, CutOff: !p.now.Connected,
-		Strain:  max(c.all.Strain, over(p.disk.Syncing(p.now.Mono), params.LateSync)),
-		Starved: passed > time.Duration(c.ticks)*params.LateTick,
+		Strain:  max(c.all.Strain, over(p.disk.Syncing(p.now.Mono), params.LateSync), over(p.metronome.Late(), params.LateTick)),
+		Starved: p.metronome.Starved(),
 		Carried: float64(own) / copies, Loud: float64(loud*max(sizes.Paths, t.rules.Layout.Paths())) / copies,
 		Planned: float64(sizes.PlannedMail) * t.rules.Rate(),
-	}
-	if signs.Starved { // Liars can make the list old, but cannot make ticks late on a machine with room.
-		signs.Strain = max(signs.Strain, over(p.feed.Standing.ListAge(p.now.Time), params.LateList))
 	}
 	if t.seated() {
 		p.addRolesSigns(t, &signs)
 	}
+	p.metronome.Set(c.all.Tempo, signs.Strain > 1, signs.CutOff || c.Holds(signs.Few))
+	signs.Pressed = p.metronome.Pressed()
 	c.Set(signs)
-	p.links.Word, c.ticks, c.setAt = c.Word, 0, p.now.Mono
+	p.links.Word, p.links.Tempo, c.setAt = c.Word, p.metronome.Word(), p.now.Mono
 	clear(c.intake)
 }
 
@@ -96,16 +94,13 @@ func (p *Peer) addRolesSigns(t *term, signs *flow.Signs) {
 		links = len(router.Mates) + len(layout.Adjacent(t.seat.Committee())) + 1
 	}
 	c.distance = min(cmp.Or(c.distance, 1)*1.002, cmp.Or(c.mates.Strain, 1))
-	if c.Pressed { // Lines that stay full would otherwise keep the longest queue that is borne.
+	if p.now.Pressed { // Lines that stay full would otherwise keep the longest queue that is borne.
 		signs.Strain = max(signs.Strain, 2*(c.mates.Strain-c.distance))
 	}
 	queued := over(c.intake.Wait(links), params.LateMessage)
 	signs.Strain, c.backedUp = max(signs.Strain, queued, c.mates.Strain), queued > 1
 	for _, j := range t.jurors {
-		switch waited, listings := j.Backlog(p.now); {
-		case signs.Starved:
-			signs.Strain = max(signs.Strain, over(waited, params.LateListing), 2*float64(listings)/rules.MaxEntries)
-		case listings > rules.MaxEntries: // Lying proposers can make a few late.
+		if waited, listings := j.Backlog(p.now); listings > rules.MaxEntries { // Lying proposers can make a few late.
 			signs.Strain = max(signs.Strain, over(waited, params.LateListing))
 		}
 	}

@@ -10,11 +10,11 @@ import (
 // serve shares the tick's budget among the queues. But if that has been cut to under half, or the peer must catch up,
 // the list has budgets of its own first, and the rest waits until it is whole.
 func (p *Peer) serve() {
-	now, updates, slow := p.now.Mono, p.inbox.Waiting(wire.Update), p.slowdown > 2
+	now, updates, slow := p.now.Mono, p.inbox.Waiting(wire.Update), p.now.Slowdown > 2
 	catchingUp := updates > params.FetchWindow && (p.stale() || p.fallsBehind())
 	behind := false
 	if slow || catchingUp {
-		p.inbox.ServeOnly(wire.Update, now, max(params.LeastUpdateWork, p.slowing.Work()), p.handle)
+		p.inbox.ServeOnly(wire.Update, now, max(params.LeastUpdateWork, p.metronome.Work()), p.handle)
 		p.inbox.ServeOnly(wire.Announce, now, params.LeastGossipWork, p.handle)
 		p.inbox.ServeOnly(wire.Proposal, now, params.PairingWork, p.handle) // All may be behind, and need heads.
 		behind = p.inbox.Waiting(wire.Update) > 0 || slow && p.now.Connected && (p.feed.Standing.Gaps || p.fallsBehind())
@@ -22,10 +22,10 @@ func (p *Peer) serve() {
 	// If one more tick will take the rest, more must be on their way by then.
 	p.feed.Updates.Backlog = catchingUp && 2*p.inbox.Waiting(wire.Update) > updates
 	if behind && now < p.servedAt+params.Lag { // Liars can keep the queue full.
-		p.slowing.Spend(p.slowing.Work())
+		p.metronome.Spend(p.metronome.Work())
 		return
 	}
 	p.inbox.Hold(wire.Batch, p.disk.Behind())
-	p.slowing.Spend(p.inbox.Serve(now, p.slowing.Work(), p.handle))
+	p.metronome.Spend(p.inbox.Serve(now, p.metronome.Work(), p.handle))
 	p.servedAt = now
 }

@@ -39,8 +39,9 @@ type Status struct {
 	PendingReports int
 	HeldBack       int     // of those, for the pace
 	Pace           float64 // in reports a second
-	TalliedReports int     // others' reports, kept as a member
-	CatchingUp     bool    // as a member: it does not yet sign counts
+	Tempo          float64
+	TalliedReports int  // others' reports, kept as a member
+	CatchingUp     bool // as a member: it does not yet sign counts
 	LogDamaged     bool
 
 	// Queues is everywhere that work can wait, or be dropped.
@@ -87,7 +88,7 @@ func (p *Peer) Status(now clock.Time) Status {
 	for t := range p.seatedTerms {
 		s.HeldBack += t.reporter.HeldBack()
 	}
-	s.Pace = math.Round(10*p.now.Pace.PerSecond()) / 10
+	s.Pace, s.Tempo = math.Round(10*p.now.Pace.PerSecond())/10, math.Round(10*p.now.Tempo)/10
 	if own.seated() {
 		p.describeRoles(&s, own)
 	}

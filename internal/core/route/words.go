@@ -16,6 +16,8 @@ import (
 type Load struct {
 	// Most is the pace that most of them can afford, and Few that which a quarter can.
 	Most, Few flow.Pace
+	// Tempo is that which most of them need.
+	Tempo flow.TempoWord
 	// Full says that most of the links are holding messages up.
 	Full bool
 	// Strain is the time that a message and its echo take on the median link, over that which shows a full one.
@@ -37,6 +39,7 @@ func (ls *Links) Load(now time.Duration, neighbours []roster.ID) Load {
 	most, word := len(heard)/2+1, func(l *link) flow.Pace { return l.word }
 	return Load{
 		Most: highest(heard, most, word), Few: highest(heard, len(heard)*3/4+1, word),
+		Tempo:     highest(heard, most, func(l *link) flow.TempoWord { return l.tempo }),
 		Full:      count(heard, func(l *link) bool { return now < l.window.fullUntil }) >= most,
 		Strain:    float64(highest(heard, most, func(l *link) time.Duration { return l.delay() })) / float64(ls.slowEcho()),
 		RoundTrip: highest(heard, most, (*link).roundTrip),
@@ -73,7 +76,7 @@ func (ls *Links) spares(l *link, m *wire.Message) bool {
 	return !keepsCurrent && (m.Loud || len(m.Body) > params.LongBytes)
 }
 
-// Reword returns a heartbeat's body with another word.
+// Reword returns a heartbeat's body with another word, for both the pace and the tempo.
 func Reword(body []byte, word flow.Pace) []byte {
-	return append(slices.Clone(body[:max(0, len(body)-1)]), byte(word))
+	return append(slices.Clone(body[:max(0, len(body)-2)]), byte(word), byte(word))
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -116,13 +117,17 @@ func (n *node) Deliver(mail []history.Item) (client.Results, error) {
 		return client.Results{}, err
 	}
 	results, held := make([]client.Result, len(mail)), false
+	sightings, source := make([]evidence.Report, len(mail)), evidence.Source{Key: w.founded.Source, TicketSecret: w.founded.TicketSecret}
 	for i, m := range mail {
-		item, proof := parse(m), []byte(nil)
-		if item.Scheme() == evidence.Stamp {
-			source := evidence.Source{Key: w.founded.Source, TicketSecret: w.founded.TicketSecret}
-			proof = source.Stamp(w.signer, item.Fingerprint(), n.id, sent)
+		if sightings[i].Item = parse(m); !isClaim(sightings[i]) {
+			sightings[i].Evidence = source.Stamp(w.signer, sightings[i].Item.Fingerprint(), n.id, sent)
 		}
-		results[i].ReportEpoch, err = c.machine.Observe(c.now(), item, proof)
+	}
+	for i, s := range sightings {
+		if i%observationsPerTurn == 0 {
+			c.expect(sightings[i:min(i+observationsPerTurn, len(mail))])
+		}
+		results[i].ReportEpoch, err = c.machine.Observe(c.now(), s.Item, s.Evidence)
 		if errors.Is(err, peer.ErrHeld) {
 			held = true
 		} else if errors.Is(err, peer.ErrNoEpoch) || errors.Is(err, peer.ErrOverloaded) || errors.Is(err, peer.ErrDisk) {
@@ -141,6 +146,17 @@ func (n *node) Deliver(mail []history.Item) (client.Results, error) {
 		return client.Results{}, c.refuse(peer.ErrNoEpoch)
 	}
 	return client.Results{Standing: c.standing(), Results: results}, nil
+}
+
+// observationsPerTurn is how many stamps package api checks together.
+const observationsPerTurn = 64
+
+func isClaim(r evidence.Report) bool { return r.Item.Scheme() != evidence.Stamp }
+
+func (c call) expect(sightings []evidence.Report) {
+	if stamps := slices.DeleteFunc(slices.Clone(sightings), isClaim); len(stamps) > 1 {
+		c.machine.Expect(c.now(), stamps)
+	}
 }
 
 func (c call) awaitDurable() error {

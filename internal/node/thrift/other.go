@@ -9,27 +9,14 @@ func Slacken() {}
 
 func useHugePages() {}
 
-// A Ticker is Go's own.
-type Ticker struct {
-	*time.Ticker
-	crowding
-	every time.Duration
-}
+// A Ticker uses Go's own timers.
+type Ticker struct{}
 
-// NewTicker returns one that drops the ticks that are missed.
-func NewTicker() (*Ticker, error) { return &Ticker{Ticker: time.NewTicker(time.Hour)}, nil }
+// NewTicker returns one.
+func NewTicker() (*Ticker, error) { return &Ticker{}, nil }
 
-// Wait returns at the next tick. A new period begins now.
-func (t *Ticker) Wait(every time.Duration) {
-	if every != t.every {
-		t.every = every
-		t.Reset(every)
-	}
-	t.note(time.Since(<-t.C))
-}
+// Wait returns after some time.
+func (*Ticker) Wait(length time.Duration) { time.Sleep(length) }
 
-// Close stops it.
-func (t *Ticker) Close() error {
-	t.Stop()
-	return nil
-}
+// Close does nothing.
+func (*Ticker) Close() error { return nil }

@@ -38,21 +38,3 @@ func TestABusyNodeGetsItsCoresAtOnceAndKeepsThemThroughALull(t *testing.T) {
 		}
 	}
 }
-
-func TestAMachineIsCrowdedWhileTicksWakeLate(t *testing.T) {
-	var c crowding
-	for i, step := range []struct {
-		late  time.Duration
-		ticks int
-		want  bool
-	}{
-		{time.Hour, 1, false}, {crowdedAt * 3 / 4, 100, false}, {2 * crowdedAt, 10, true}, {crowdedAt * 3 / 4, 100, true}, {0, 10, false},
-	} {
-		for range step.ticks {
-			c.note(step.late)
-		}
-		if c.Crowded() != step.want {
-			t.Errorf("after step %d it is crowded: %v", i, c.Crowded())
-		}
-	}
-}

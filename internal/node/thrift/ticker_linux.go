@@ -14,40 +14,29 @@ import (
 // A Ticker is a timer of the kernel's. One of Go's would also wake the monitor thread, which then polls for as long as the tick lasts.
 type Ticker struct {
 	*os.File
-	crowding
-	fd     int
-	due    time.Time // of the last tick
-	raw    syscall.RawConn
-	every  time.Duration
-	missed uint64
-	slept  bool
+	raw syscall.RawConn
+	// alarm is set by the next call of ring, which Read makes once it is sure to notice the timer.
+	alarm unix.ItimerSpec
 }
 
-// NewTicker returns one that drops the ticks that are missed.
+// NewTicker returns one that is not set.
 func NewTicker() (*Ticker, error) {
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
 	}
-	t := &Ticker{File: os.NewFile(uintptr(fd), "ticker"), fd: fd}
+	t := &Ticker{File: os.NewFile(uintptr(fd), "ticker")}
 	if t.raw, err = t.SyscallConn(); err != nil {
 		return nil, errors.Join(err, t.Close())
 	}
 	return t, nil
 }
 
-// Wait returns at the next tick. A new period begins now.
-func (t *Ticker) Wait(every time.Duration) {
-	if period := unix.NsecToTimespec(int64(every)); every != t.every {
-		t.every, t.due = every, time.Now()
-		if err := unix.TimerfdSettime(t.fd, 0, &unix.ItimerSpec{Interval: period, Value: period}, nil); err != nil {
-			panic("thrift: setting the tick: " + err.Error())
-		}
-	}
-	t.slept = false
-	_ = t.raw.Read(t.expired) // It fails only after Close.
-	if t.due = t.due.Add(time.Duration(t.missed) * every); t.slept {
-		t.note(time.Since(t.due) + time.Duration(t.missed-1)*every)
+// Wait returns after some time.
+func (t *Ticker) Wait(length time.Duration) {
+	if length > 0 {
+		t.alarm.Value = unix.NsecToTimespec(int64(length))
+		_ = t.raw.Read(t.ring) // It fails only after Close.
 		return
 	}
 	// After a late tick nothing else would run, and nobody would look at the API's sockets. An ordinary system call wakes the monitor, which does.
@@ -55,8 +44,14 @@ func (t *Ticker) Wait(every time.Duration) {
 	runtime.Gosched()
 }
 
-func (t *Ticker) expired(fd uintptr) bool {
-	_, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&t.missed)), unsafe.Sizeof(t.missed))
-	t.slept = t.slept || errno == unix.EAGAIN
-	return errno != unix.EAGAIN
+// ring is called before the wait and after it. Setting a timer clears it, so it need not be read.
+func (t *Ticker) ring(fd uintptr) (rung bool) {
+	if t.alarm == (unix.ItimerSpec{}) {
+		return true
+	}
+	if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&t.alarm)), 0, 0, 0); errno != 0 {
+		panic("thrift: setting the tick: " + errno.Error())
+	}
+	t.alarm = unix.ItimerSpec{}
+	return false
 }

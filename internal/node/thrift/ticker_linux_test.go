@@ -23,7 +23,7 @@ func TestATickThatIsLateStillGivesWay(t *testing.T) {
 	for range 2 {
 		for began := time.Now(); time.Since(began) < 2*every; {
 		}
-		ticker.Wait(every)
+		ticker.Wait(-every)
 	}
 	if !ran.Load() {
 		t.Error("two ticks have passed, and nothing else has run")
