@@ -13,6 +13,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/node/wal"
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
@@ -113,6 +114,7 @@ func TestRecoveryFromABadDisk(t *testing.T) {
 func editLogs(edit func([]byte) []byte) func(data, backup string) error {
 	return func(data, _ string) error {
 		paths, err := filepath.Glob(filepath.Join(data, "*.log"))
+		err = errors.Join(err, os.Remove(filepath.Join(data, wal.RingName))) // Or it would undo the harm.
 		for _, path := range paths {
 			log, readErr := os.ReadFile(path)
 			if err = errors.Join(err, readErr); len(log) > 0 {

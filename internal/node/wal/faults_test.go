@@ -15,7 +15,7 @@ import (
 // saved returns a disk with one file that holds the payloads.
 func saved(t testing.TB, payloads ...string) (*memfs.FS, wal.File, []record) {
 	fs := memfs.New()
-	l := expect(t, fs, nil, false)
+	l := expect(t, ringless{fs}, nil, false)
 	records := add(t, l, 1, payloads...)
 	must(t, l.Sync())
 	names, _ := fs.List()

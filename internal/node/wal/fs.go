@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"tallyfold.org/tallyfold/internal/node/disk"
 )
@@ -20,6 +21,8 @@ type FS interface {
 	// SyncDir makes creations and removals durable. Until then a crash may
 	// undo them, even if the file's contents were synced.
 	SyncDir() error
+	// RingBytes returns the size of the ring, in whole pages. With 0 there is none, and each Sync syncs the files.
+	RingBytes() int
 }
 
 // A File must allow ReadAt beside its other methods.
@@ -71,8 +74,14 @@ func (d osFS) Open(name string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
+	if name == RingName {
+		return &directFile{osFile: osFile{f}}, nil
+	}
 	return osFile{f}, nil
 }
+
+// RingBytes lasts a loaded peer among 1,000 for about ten seconds.
+func (osFS) RingBytes() int { return 1 << 20 }
 
 func (d osFS) Remove(name string) error { return os.Remove(filepath.Join(string(d), name)) }
 
@@ -99,4 +108,23 @@ func (f osFile) Size() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+// A directFile is written past the kernel's cache, if it can be. Such writes do not queue behind other programs' in the kernel's throttle.
+type directFile struct {
+	osFile
+	written bool
+}
+
+func (f *directFile) WriteAt(pages []byte, offset int64) (int, error) {
+	if !f.written {
+		f.written = true
+		f.bypassCache(true)
+	}
+	n, err := f.osFile.WriteAt(pages, offset)
+	if errors.Is(err, syscall.EINVAL) { // Its blocks are larger than our pages.
+		f.bypassCache(false)
+		return f.osFile.WriteAt(pages, offset)
+	}
+	return n, err
 }

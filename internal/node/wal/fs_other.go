@@ -4,3 +4,5 @@ package wal
 
 // Evict does nothing: only Linux has a call for it.
 func (osFile) Evict() error { return nil }
+
+func (osFile) bypassCache(bool) {}

@@ -25,6 +25,7 @@ func (l *Log) Replay(visit func(epoch uint64, offset int64, record []byte)) (dam
 	if l.failed != errNotReplayed {
 		return false, errors.New("wal: Replay must be called once, first")
 	}
+	damaged = l.damaged
 	for _, s := range l.segments {
 		bad, err := s.replay(visit)
 		if err != nil {

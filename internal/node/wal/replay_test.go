@@ -27,7 +27,7 @@ func (neverSynced) Sync() error { return nil }
 // that the first has lost. Sync guards against that, but Replay's fsync is tried again by the next start.
 func TestWhatIsReplayedAfterAFailedStartIsDurable(t *testing.T) {
 	fs := memfs.New()
-	l, _, _ := open(t, killedBeforeSync{fs})
+	l, _, _ := open(t, killedBeforeSync{ringless{fs}})
 	add(t, l, 1, "a batch")
 	must(t, l.Sync())
 
@@ -50,9 +50,14 @@ func TestWhatIsReplayedAfterAFailedStartIsDurable(t *testing.T) {
 // Replay promises that all that it visits is durable, and a member signs for it on that ground. Here a sync fails, and the
 // file is not cut back: the cut fails too, or the process dies first. The operator restarts the node, as the error says to.
 func TestWhatReplayShowsAfterAFailedSyncIsDurable(t *testing.T) {
-	fs := memfs.New()
+	plain, ringed := memfs.New(), memfs.New()
+	failASyncAndItsCut(t, plain, ringless{plain}, 1)
+	failASyncAndItsCut(t, ringed, ringed, 2)
+}
+
+func failASyncAndItsCut(t *testing.T, fs *memfs.FS, as wal.FS, writes int) {
 	replay := func() (l *wal.Log, payloads []string) {
-		l, err := wal.Open(fs, network)
+		l, err := wal.Open(as, network)
 		must(t, err)
 		_, err = l.Replay(func(_ uint64, _ int64, record []byte) { payloads = append(payloads, string(record)) })
 		must(t, err)
@@ -64,7 +69,7 @@ func TestWhatReplayShowsAfterAFailedSyncIsDurable(t *testing.T) {
 
 	add(t, l, 1, "a batch")
 	fs.FailSyncs(memfs.Lost)
-	fs.FailOnce(2, memfs.Lost) // the write, the sync, and then the cut
+	fs.FailOnce(writes+1, memfs.Lost) // the writes, the sync, and then the cut
 	if l.Sync() == nil {
 		t.Fatal("the sync should fail")
 	}
@@ -104,7 +109,6 @@ func (f badSectorFile) ReadAt(into []byte, at int64) (int, error) {
 }
 
 func TestAnUnreadableSectorCostsOnlyItsRecords(t *testing.T) {
-	const page = 4096
 	whole, _, records := saved(t, slices.Repeat([]string{strings.Repeat("x", 1000)}, 100)...)
 	for from := int64(0); from < int64(whole.Size()); from += page {
 		fs := whole.Snapshot()

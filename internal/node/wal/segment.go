@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -21,6 +22,7 @@ const (
 
 var (
 	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
+	ringName    = regexp.MustCompile(`^ring\.v[0-9]+$`)
 	segmentName = regexp.MustCompile(`^([0-9]{20})-([A-Z2-7]{12})(?:\.v([0-9]{1,4}))?\.log$`)
 )
 
@@ -33,8 +35,10 @@ type segment struct {
 	// as a record; and it is kept in the file's name, out of damage's way.
 	marker  string
 	file    File          // nil until the first Sync
-	synced  int64         // bytes durable in file
-	pending []byte        // the bytes after those
+	synced  int64         // bytes that file has, and that are durable
+	cached  bool          // some of those are durable only in the ring
+	pending []byte        // the bytes after them
+	batch   []byte        // the part of pending that a Sync is writing
 	summed  [24 + 32]byte // room for headerSum
 }
 
@@ -44,6 +48,9 @@ func newSegment(network [32]byte, epoch uint64) *segment {
 
 // parseName returns the segment that a file holds, or nil if it is no log's. It refuses another format.
 func parseName(name string) (*segment, error) {
+	if name != RingName && ringName.MatchString(name) {
+		return nil, errors.New("a newer tallyfold wrote it; install that one again")
+	}
 	match := segmentName.FindStringSubmatch(name)
 	if match == nil {
 		return nil, nil
@@ -75,6 +82,46 @@ func (s *segment) append(payload []byte) int64 {
 	s.pending = binary.BigEndian.AppendUint32(s.pending, s.headerSum(at, length, sum))
 	s.pending = append(s.pending, payload...)
 	return at + headerBytes
+}
+
+// write gives the batch to the kernel. It needs no lock: nobody reads the file beyond synced.
+func (s *segment) write(fs FS) (err error) {
+	if len(s.batch) == 0 {
+		return nil
+	}
+	if s.file == nil {
+		if s.file, err = fs.Open(s.name()); err != nil {
+			return err
+		}
+		if err := fs.SyncDir(); err != nil {
+			return err
+		}
+	}
+	s.cached = true
+	_, err = s.file.WriteAt(s.batch, s.synced)
+	return err
+}
+
+// settle syncs the file, so that it needs nothing from the ring.
+func (s *segment) settle() error {
+	if !s.cached {
+		return nil
+	}
+	s.cached = false
+	return s.file.Sync()
+}
+
+// keptBufferBytes is the largest buffer that is used again after a sync.
+const keptBufferBytes = 128 << 10
+
+// advance notes that the batch is durable.
+func (s *segment) advance() {
+	rest := s.pending[len(s.batch):]
+	if s.synced, s.batch = s.synced+int64(len(s.batch)), nil; cap(s.pending) <= keptBufferBytes {
+		s.pending = s.pending[:copy(s.pending, rest)]
+	} else {
+		s.pending = bytes.Clone(rest)
+	}
 }
 
 // parseHeader checks the header that was found at offset at.

@@ -12,6 +12,8 @@ func (d carelessDisk) Open(name string) (wal.File, error) {
 	return carelessFile{f}, err
 }
 
+func (carelessDisk) RingBytes() int { return 0 }
+
 type carelessFile struct{ wal.File }
 
 func (carelessFile) Sync() error { return nil }

@@ -14,10 +14,11 @@ const (
 	None  Failure = iota // it succeeds
 	Lost                 // it is reported as an error, and has no effect
 	Saved                // it is reported as an error, yet takes effect
+	Hangs                // it is reported as an error, and a sync's writes stay on their way, for a crash to tear
 )
 
 func (f Failure) apply(change func()) error {
-	if f != Lost {
+	if f == None || f == Saved {
 		change()
 	}
 	if f != None {
@@ -59,7 +60,7 @@ func (m *FS) SetCapacity(bytes int) {
 
 // Crash cuts the power: open files die, and what was not synced is lost. With
 // a source of randomness the writes are torn instead: each file keeps some
-// prefix of its unsynced bytes.
+// prefix of its unsynced bytes, and any of the sectors that were overwritten.
 func (m *FS) Crash(tear *rand.Rand) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -70,8 +71,13 @@ func (m *FS) Crash(tear *rand.Rand) {
 		if tear != nil {
 			f.clean += tear.IntN(len(f.data) - f.clean + 1)
 		}
+		for _, was := range slices.Backward(f.overwritten) {
+			if tear == nil || tear.IntN(2) == 0 {
+				was.onto(patch{0, f.data})
+			}
+		}
 		f.forgetLost()
-		f.data = f.data[:f.clean]
+		f.data, f.overwritten = f.data[:f.clean], nil
 	}
 }
 

@@ -36,9 +36,25 @@ type FS struct {
 
 type inode struct {
 	data  []byte
-	clean int      // data[:clean] has been through a sync
-	lost  [][2]int // but a failed sync left these ranges of it unwritten
+	clean int // data[:clean] has been through a sync
+	// The disk has other bytes where that has been overwritten since, or where a failed sync left it unwritten. The oldest come first.
+	overwritten, lost []patch
 }
+
+type patch struct {
+	at    int
+	bytes []byte
+}
+
+// onto copies the part of p that lies within another.
+func (p patch) onto(other patch) {
+	copy(other.bytes[min(max(0, p.at-other.at), len(other.bytes)):], p.bytes[min(max(0, other.at-p.at), len(p.bytes)):])
+}
+
+const sectorBytes = 512
+
+// RingBytes implements wal.FS. The ring is small, so that tests often fill it.
+func (*FS) RingBytes() int { return 16 << 10 }
 
 // New returns an empty directory on a healthy disk.
 func New() *FS {
@@ -126,20 +142,28 @@ func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 
 func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 	err = f.use(func() error {
-		if int(offset) != len(f.data) {
-			return errors.New("memfs: files can only be appended to")
-		}
-		fits := p
+		fits, at := p, int(offset)
 		if f.fs.capacity > 0 {
-			fits = p[:min(len(p), max(0, f.fs.capacity-f.fs.size()))]
+			fits = p[:min(len(p), max(0, len(f.data)-at+max(0, f.fs.capacity-f.fs.size())))]
 		}
-		err := f.fs.failure(None).apply(func() { f.data, n = append(f.data, fits...), len(fits) })
+		err := f.fs.failure(None).apply(func() { n = f.write(fits, at) })
 		if err == nil && n < len(p) {
 			return errFull
 		}
 		return err
 	})
 	return n, err
+}
+
+func (n *inode) write(p []byte, at int) int {
+	for from, end := at, min(at+len(p), n.clean); from < end; {
+		to := min(end, (from/sectorBytes+1)*sectorBytes)
+		n.overwritten, from = append(n.overwritten, patch{from, slices.Clone(n.data[from:to])}), to
+	}
+	if grows := at + len(p) - len(n.data); grows > 0 && len(p) > 0 {
+		n.data = append(n.data, make([]byte, grows)...)
+	}
+	return copy(n.data[min(at, len(n.data)):], p)
 }
 
 func (f *file) Size() (size int64, err error) {
@@ -156,8 +180,10 @@ func (f *file) Truncate(size int64) error {
 
 func (n *inode) truncate(size int) {
 	n.data, n.clean = n.data[:min(size, len(n.data))], min(size, n.clean)
-	for i, span := range n.lost {
-		n.lost[i] = [2]int{min(span[0], size), min(span[1], size)}
+	for _, patches := range [][]patch{n.overwritten, n.lost} {
+		for i, p := range patches {
+			patches[i].bytes = p.bytes[:min(len(p.bytes), max(0, size-p.at))]
+		}
 	}
 }
 
@@ -165,10 +191,20 @@ func (n *inode) truncate(size int) {
 func (f *file) Sync() error {
 	return f.use(func() error {
 		failure := f.fs.failure(f.fs.syncs)
-		if failure == Lost {
-			f.lost = append(f.lost, [2]int{f.clean, len(f.data)})
+		if failure == Hangs {
+			return errInjected
 		}
-		f.clean = len(f.data)
+		if failure == Lost {
+			f.lost = append(append(f.lost, f.overwritten...), patch{f.clean, make([]byte, len(f.data)-f.clean)})
+			f.overwritten = nil
+		}
+		for _, lost := range f.lost {
+			for _, was := range f.overwritten {
+				patch{0, f.data}.onto(was)
+				was.onto(lost)
+			}
+		}
+		f.clean, f.overwritten = len(f.data), f.overwritten[:0]
 		return failure.apply(func() {})
 	})
 }
@@ -179,8 +215,8 @@ func (f *file) Evict() error {
 }
 
 func (n *inode) forgetLost() {
-	for _, span := range n.lost {
-		clear(n.data[span[0]:span[1]])
+	for _, p := range slices.Backward(n.lost) {
+		p.onto(patch{0, n.data})
 	}
 	n.lost = nil
 }
