@@ -16,6 +16,7 @@ import (
 const (
 	retransmitAfter = 200 * time.Millisecond
 	silenceTimeout  = 3 * time.Second
+	stallTimeout    = 15 * time.Second // while the other machine acknowledges
 	keepAliveEvery  = time.Second
 	redialEvery     = time.Second
 	// One tick takes only so much from a link, and a frame counts for a little more than its length.
@@ -118,10 +119,13 @@ func (p *process) closeSilent() {
 	w := p.world
 	p.listenedAt = w.now
 	for _, e := range p.open {
+		timeout := silenceTimeout
 		if far := e.other; !far.closed && len(far.held) == 0 && far.clear() {
-			e.heardAt = max(e.heardAt, far.owner.tickedAt)
+			if e.heardAt = max(e.heardAt, far.owner.tickedAt); len(e.held) == 0 {
+				timeout = stallTimeout
+			}
 		}
-		if w.now-e.heardAt >= silenceTimeout {
+		if w.now-e.heardAt >= timeout {
 			e.close()
 		}
 	}

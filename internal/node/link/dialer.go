@@ -29,7 +29,7 @@ func (d dialer) connect(ctx context.Context, address string) (net.Conn, error) {
 }
 
 func (d dialer) dialFromRange(ctx context.Context, address string) (tcp net.Conn, err error) {
-	via := net.Dialer{Timeout: connectTimeout}
+	via := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
 	if d.from.IP != nil || len(d.ports) > 0 {
 		via.LocalAddr = &d.from
 	}

@@ -65,6 +65,12 @@ func (m *Mesh) letIn(tcp net.Conn, knock []byte, turns *turns) error {
 	if err != nil {
 		return err
 	}
+	if m.credentials.Load().self < id && m.crossings.underWay(crossing{with: id, outgoing: true}) {
+		return errDuplicate
+	}
+	if turns.isLatest(id, dated) { // Or an eavesdropper's copies would keep us from dialling.
+		defer m.crossings.begin(crossing{with: id})()
+	}
 	return turns.take(m.ctx, id, dated, func(ctx context.Context) {
 		if c := m.handshake(ctx, tcp, id, false); c != nil {
 			m.arrive(ctx, arrival{conn: c})
@@ -164,6 +170,7 @@ type turn struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	dated  uint64
+	latest uint64    // of all that were let in
 	nextAt time.Time // of a handshake
 }
 
@@ -196,9 +203,15 @@ func (ts *turns) claim(id roster.ID, next turn) (t *turn, wait time.Duration, ok
 	default:
 		t.cancel()
 	}
-	next.nextAt = t.nextAt
+	next.nextAt, next.latest = t.nextAt, max(t.latest, next.dated)
 	*t = next
 	return t, time.Until(t.nextAt), true
+}
+
+func (ts *turns) isLatest(id roster.ID, dated uint64) bool {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	return ts.of[id] == nil || dated > ts.of[id].latest
 }
 
 // sleep says whether ctx outlasted it.

@@ -2,13 +2,12 @@ package link
 
 import "encoding/binary"
 
-// A message is a four-byte header, which is either a signal or the length of
+// A message is a four-byte header, which is either the signal or the length of
 // the frame that follows.
 const (
 	headerBytes = 4
 
 	signalHere uint32 = 0xffff_fffe // "I am using this connection"
-	signalPing uint32 = 0xffff_ffff // asks for signalHere
 )
 
 // A decoder splits a stream into messages, however it is cut up.
@@ -18,7 +17,7 @@ type decoder struct {
 	frame  []byte // grows as bytes come, since a header alone costs its sender nothing
 }
 
-// feed calls emit for each message that data completes. Only a signal has a nil frame. One that is whole in data is not copied.
+// feed calls emit for each message that data completes. Only the signal has a nil frame. One that is whole in data is not copied.
 func (d *decoder) feed(data []byte, emit func(header uint32, frame []byte)) error {
 	for len(data) > 0 {
 		n := copy(d.header[d.filled:], data)
@@ -27,7 +26,7 @@ func (d *decoder) feed(data []byte, emit func(header uint32, frame []byte)) erro
 			return nil
 		}
 		header := binary.BigEndian.Uint32(d.header[:])
-		if header < signalHere {
+		if header != signalHere {
 			if header > MaxFrameBytes {
 				return errMalformed
 			}

@@ -13,7 +13,7 @@ func encode(header uint32, frame []byte) []byte {
 
 // FuzzDecoder checks that the messages are the stream's own, however it is cut up.
 func FuzzDecoder(f *testing.F) {
-	f.Add(slices.Concat(encode(2, []byte("hi")), encode(signalPing, nil), encode(0, nil)), uint8(0))
+	f.Add(slices.Concat(encode(2, []byte("hi")), encode(signalHere, nil), encode(0, nil)), uint8(0))
 	f.Add(encode(MaxFrameBytes, []byte("and no more")), uint8(2))
 	f.Add(encode(MaxFrameBytes+1, nil), uint8(9))
 	f.Fuzz(func(t *testing.T, stream []byte, cut uint8) {

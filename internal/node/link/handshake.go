@@ -128,6 +128,12 @@ func (m *Mesh) dial(n *neighbour, address string) {
 		m.arrive(m.ctx, arrival{dialled: n, silence: !errors.Is(err, syscall.ECONNREFUSED)})
 		return
 	}
+	defer m.crossings.begin(crossing{with: n.id, outgoing: true})()
+	if m.crossings.underWay(crossing{with: n.id}) {
+		tcp.Close()
+		m.arrive(m.ctx, arrival{dialled: n})
+		return
+	}
 	knock := []byte(followerGreeting)
 	if m.listener != nil {
 		knock = newKnock(m.network, m.credentials.Load().key, n.id, time.Now())

@@ -3,7 +3,7 @@
 //
 // Between an Up and the next Down, a neighbour's frames arrive in the order in
 // which they were sent, and none is missing: whatever would lose one resets the
-// link. So does a silence of three seconds, and a new link follows within about a
+// link. So does a cut of three seconds, and a new link follows within about a
 // second of the way being open. The caller must then send again what matters.
 //
 // A neighbour can make us hold only so much memory, and take only its
@@ -41,6 +41,8 @@ const (
 	// maxWaiting caps the connections that have yet to knock. To oust a neighbour's,
 	// a stranger must open so many between its connecting and its first packet.
 	maxWaiting = 1024
+	// pollDials is how many dials one Poll begins. A busy machine polls less often, and so shakes fewer hands.
+	pollDials = 6
 	// maxArrivals caps the handshakes that have ended and wait for a Poll. Others wait their turn.
 	maxArrivals = 256
 	// maxHandshakeBytes caps what is read in a handshake. An honest one needs under 1 KiB.
@@ -48,11 +50,13 @@ const (
 )
 
 const (
-	// silenceTimeout ends a link on which nothing has come. Left alone, TCP would back off
+	// silenceTimeout ends a link on which nothing has come, and nothing gets through. Left alone, TCP would back off
 	// for minutes, and miss the end of a partition. A new connection has no such past.
 	silenceTimeout = 3 * time.Second
-	// heartbeatEvery is the longest for which we send nothing on a link. It is over the second between a peer's own heartbeats, or each would be sent twice.
-	heartbeatEvery = 1250 * time.Millisecond
+	// stallTimeout ends one whose other machine still acknowledges. That is slow and not cut off, and a handshake would make it slower.
+	stallTimeout = 15 * time.Second
+	// heartbeatEvery is about the longest for which we send nothing on a link. It is over the second between a peer's own heartbeats, or each would be sent twice.
+	heartbeatEvery = 1200 * time.Millisecond
 	// connectTimeout allows one repeated SYN, so that one goes out every second.
 	connectTimeout = 1900 * time.Millisecond
 	// handshakeTimeout is long because the other end may just be short of CPU,
@@ -60,8 +64,8 @@ const (
 	handshakeTimeout = 15 * time.Second
 	// handshakeGap bounds how often one neighbour can have us shake hands.
 	handshakeGap = 100 * time.Millisecond
-	// pingTimeout is how long a challenged connection has to show that it lives.
-	pingTimeout = 500 * time.Millisecond
+	// lookEvery is how often links are looked at for silence.
+	lookEvery = 200 * time.Millisecond
 
 	// The wait before a dial doubles with each failure. A link that lasts for
 	// steadyAfter wipes the slate.

@@ -33,6 +33,7 @@ type Mesh struct {
 	sealAfter   func(version uint64) []byte
 	credentials atomic.Pointer[credentials]
 	arrivals    chan arrival
+	crossings   crossings
 	drops       dropCounts
 
 	mu         sync.Mutex
@@ -41,7 +42,8 @@ type Mesh struct {
 	neighbours map[roster.ID]*neighbour
 	unsettled  map[roster.ID]*neighbour // those with a dial or a challenge to see to
 	due        []*neighbour             // those to read and flush in the next Poll
-	aliveUntil time.Time                // Until then no link is silent or needs a heartbeat.
+	lookedAt   time.Time                // for silent links
+	mayDial    int                      // so many more in this Poll
 	poller     poller
 	buffers    buffers
 	events     []Event // for the next Poll to deliver
@@ -89,7 +91,7 @@ func (m *Mesh) listen(address string) (err error) {
 		}
 		return err
 	}
-	var listen net.ListenConfig
+	listen := net.ListenConfig{KeepAlive: -1}
 	listen.SetMultipathTCP(false)
 	if m.listener, err = listen.Listen(m.ctx, "tcp", address); err != nil {
 		return err
@@ -200,8 +202,8 @@ func (m *Mesh) advance() []Event {
 	m.buffers.opened = m.buffers.opened[:0]
 	m.serveDue()
 	m.renewOne()
-	if !now.Before(m.aliveUntil) {
-		m.aliveUntil = now.Add(heartbeatEvery) // No link that comes up meanwhile is due sooner.
+	if now.Sub(m.lookedAt) >= lookEvery {
+		m.lookedAt = now
 		for _, n := range m.neighbours {
 			m.keepAlive(n, now)
 		}
@@ -209,6 +211,7 @@ func (m *Mesh) advance() []Event {
 	for range len(m.arrivals) {
 		m.welcome(<-m.arrivals, now)
 	}
+	m.mayDial = pollDials
 	for _, n := range m.unsettled {
 		m.settle(n, now)
 	}
@@ -241,10 +244,8 @@ func (m *Mesh) markDue(n *neighbour) {
 
 // receive turns what has come from n into events.
 func (m *Mesh) receive(n *neighbour) {
-	pinged := false
-	err := n.conn.receive(&m.buffers, func(header uint32, frame []byte) {
+	err := n.conn.receive(&m.buffers, func(_ uint32, frame []byte) {
 		m.heard(n)
-		pinged = pinged || header == signalPing
 		if frame != nil {
 			m.stats.FramesReceived++
 			m.stats.BytesReceived += uint64(len(frame))
@@ -253,8 +254,6 @@ func (m *Mesh) receive(n *neighbour) {
 	})
 	if err != nil {
 		m.drop(n, err)
-	} else if pinged {
-		m.send(n, signalHere, nil)
 	}
 }
 

@@ -3,10 +3,12 @@ package link
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -100,6 +102,54 @@ func TestAStoppedNeighbourGoesDownAndComesBack(t *testing.T) {
 	b.exchange(one, two)
 	if two.Stats().Drops[errSilent.Error()] > 0 {
 		t.Error("it took its own pause for its neighbour's silence")
+	}
+}
+
+func TestASlowNeighbourKeepsItsLink(t *testing.T) {
+	t.Parallel()
+	b := &bed{T: t}
+	one, two := b.pair()
+	for _, both := range []bool{false, true} {
+		one.paused, two.paused = both, true
+		b.pass(2 * silenceTimeout)
+		one.paused, two.paused = false, false
+		b.exchange(one, two)
+	}
+	if got := one.Stats(); got.Handshakes != 1 || one.downs+two.downs > 0 {
+		t.Errorf("it was taken for dead: %+v", got)
+	}
+}
+
+// far returns an address from which all reaches n, and comes back, a little late.
+func (b *bed) far(n *node) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(b, err)
+	b.Cleanup(func() { listener.Close() })
+	relay := func(to, from net.Conn) {
+		defer to.Close()
+		io.Copy(to, readerFunc(func(p []byte) (int, error) {
+			defer time.Sleep(100 * time.Millisecond)
+			return from.Read(p)
+		}))
+	}
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			if far, err := net.Dial("tcp", n.Addr().String()); err == nil {
+				go relay(near, far)
+				go relay(far, near)
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestDialsThatCrossCostOneHandshake(t *testing.T) {
+	t.Parallel()
+	b := &bed{T: t}
+	one, two := b.start(1), b.start(2)
+	b.awaitLink(one.knows(at(2, b.far(two))), two.knows(at(1, b.far(one))))
+	if x, y := one.Stats(), two.Stats(); x.Handshakes != 1 || y.Handshakes != 1 {
+		t.Errorf("they counted %+v and %+v", x, y)
 	}
 }
 

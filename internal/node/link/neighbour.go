@@ -12,7 +12,7 @@ import (
 //
 // Both ends dial, since only the one that restarted knows that it is back. So
 // a second connection may come while there is one. It waits as the challenger,
-// and takes over only if the first cannot answer a ping: a dead connection is
+// and takes over only if the first ends or falls silent: a dead connection is
 // replaced, yet two programs with one key cannot keep ousting each other.
 type neighbour struct {
 	id        roster.ID
@@ -24,8 +24,8 @@ type neighbour struct {
 	upSince time.Time
 	due     bool // it is in Mesh.due
 
-	challenger *conn
-	pingedAt   time.Time
+	challenger   *conn
+	challengedAt time.Time
 
 	dialling bool
 	dials    int // picks the address
@@ -65,7 +65,7 @@ func (m *Mesh) welcome(a arrival, now time.Time) {
 
 func (m *Mesh) challenge(n *neighbour, c *conn, now time.Time) {
 	if n.challenger == nil {
-		n.pingedAt = now
+		n.challengedAt = now
 	}
 	m.dismissChallenger(n)
 	n.challenger, m.unsettled[n.id] = c, n
@@ -74,7 +74,7 @@ func (m *Mesh) challenge(n *neighbour, c *conn, now time.Time) {
 	if m.dialledByLower(c) && !m.dialledByLower(n.conn) {
 		m.drop(n, errDuplicate)
 	} else {
-		m.send(n, signalPing, nil)
+		m.send(n, signalHere, nil) // A machine that has forgotten the connection now resets it.
 	}
 }
 
@@ -114,16 +114,15 @@ func (m *Mesh) heard(n *neighbour) {
 
 // keepAlive ends a connection that has gone silent, and keeps a quiet one from seeming so.
 func (m *Mesh) keepAlive(n *neighbour, now time.Time) {
-	switch {
-	case n.conn == nil:
-	case now.Sub(n.conn.heardAt) >= silenceTimeout:
+	if n.conn == nil {
+		return
+	}
+	switch silent := now.Sub(n.conn.heardAt); {
+	case silent >= stallTimeout, silent >= silenceTimeout && isCut(n.conn.socket.fd),
+		n.challenger != nil && max(silent, now.Sub(n.challengedAt)) >= silenceTimeout:
 		m.drop(n, errSilent)
 	case now.Sub(n.conn.sentAt) >= heartbeatEvery:
 		m.send(n, signalHere, nil)
-	}
-	if c := n.conn; c != nil {
-		left := min(m.aliveUntil.Sub(now), silenceTimeout-now.Sub(c.heardAt), heartbeatEvery-now.Sub(c.sentAt))
-		m.aliveUntil = now.Add(left)
 	}
 }
 
@@ -148,9 +147,6 @@ func (m *Mesh) drop(n *neighbour, why error) {
 
 // settle does what n's link is waiting for, if the time has come.
 func (m *Mesh) settle(n *neighbour, now time.Time) {
-	if n.conn != nil && n.challenger != nil && now.Sub(n.pingedAt) >= pingTimeout {
-		m.drop(n, errClosed)
-	}
 	switch {
 	case n.conn == nil && n.challenger != nil:
 		c := n.challenger
@@ -158,7 +154,8 @@ func (m *Mesh) settle(n *neighbour, now time.Time) {
 		m.adopt(n, c)
 	case n.challenger == nil && (n.conn != nil || len(n.addresses) == 0):
 		delete(m.unsettled, n.id)
-	case n.conn == nil && !n.dialling && !now.Before(n.dialAt):
+	case n.conn == nil && !n.dialling && !now.Before(n.dialAt) && m.mayDial > 0:
+		m.mayDial--
 		address := n.addresses[n.dials%len(n.addresses)]
 		n.dialling, n.dials, n.dialAt = true, n.dials+1, now.Add(time.Second)
 		m.stats.Dials++

@@ -42,3 +42,9 @@ func (p *poller) ready(each func(roster.ID)) {
 }
 
 func (p *poller) close() error { return nil }
+
+// isCut says whether anything has yet to be acknowledged. The kernel of a slow or stopped process goes on acknowledging.
+func isCut(fd int) bool {
+	unacknowledged, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_NWRITE)
+	return err != nil || unacknowledged > 0
+}

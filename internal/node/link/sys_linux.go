@@ -55,3 +55,9 @@ func (p *poller) ready(each func(roster.ID)) {
 }
 
 func (p *poller) close() error { return unix.Close(p.fd) }
+
+// isCut says whether TCP is trying again in vain. The kernel of a slow or stopped process goes on acknowledging.
+func isCut(fd int) bool {
+	tcp, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err != nil || tcp.Retransmits > 1 || tcp.Probes > 1
+}
