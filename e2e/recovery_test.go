@@ -167,6 +167,9 @@ func TestOldEpochsAreDropped(t *testing.T) {
 			if f.Name() == fmt.Sprintf("network-%x", n.Genesis().ID()) { // It says whose the folder is, and is of no epoch.
 				continue
 			}
+			if f.Name() == wal.RingName { // It has a fixed size, and is of no epoch.
+				continue
+			}
 			digits, _, _ := strings.Cut(f.Name(), "-")
 			if epoch, _ := strconv.ParseUint(digits, 10, 64); epoch <= last {
 				return fmt.Errorf("still on disk: %s", f.Name())

@@ -84,3 +84,4 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | the transcripts of `juror`, `prover` and `reporter` | what each role sends, and when | A proof that goes again is offered; a report slides through all dead fallbacks at once; a juror's fetches from mates are shown only in `hedge.txt` | read: yes, but that the other transcripts would no longer show a needless fetch from a mate |
 | `wal`'s tests that tear or damage a file, and `e2e.TestRecoveryFromABadDisk` | a tear is cut off, and damage is reported | The ring would now undo the harm, so their disks have none. The harm and the checks are the same. `ring_test.go` tears and damages the ring | |
 | `wal.TestWhatReplayShowsAfterAFailedSyncIsDurable` | as named | It runs as before without a ring, and again with one | |
+| `e2e.TestOldEpochsAreDropped` | no file of an old epoch stays | It leaves out the ring. **Weaker:** that can hold a dropped epoch's bytes until it comes round to them | |
