@@ -121,7 +121,7 @@ func (m *Member) signCounts(now role.Moment) {
 		}
 	}
 	// A roll is called again for mates whose links were down.
-	if qs.rolling.Len() > 0 && (qs.uncalled || now.Mono >= qs.calledAt+params.Heartbeat/2) {
+	if qs.rolling.Len() > 0 && (qs.uncalled && !now.Pressed || now.Mono >= qs.calledAt+params.Heartbeat/2) {
 		m.send(m.Batches.CallRoll(now.Mono)...)
 		qs.calledAt, qs.uncalled = now.Mono, false
 	}

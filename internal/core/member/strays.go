@@ -23,18 +23,14 @@ type strays struct {
 	// Of one holder's, each seat begins with those whose tickets name it, so in a backlog all pass on different reports.
 	due     *flow.Ranked[stray]
 	resting flow.FIFO[stray]
-	passing flow.Bucket
+	// Those that come due until lookAt are verified together.
+	lookAt time.Duration
 }
 
 type stray struct {
 	held
 	passes int
-	due    time.Duration
-}
-
-func newStrays(seat role.Seat) strays {
-	rate := params.PassRate * float64(seat.Sizes().PlannedMail) * seat.Rules.Rate()
-	return strays{due: flow.NewRanked[stray](0), passing: flow.NewBucket(rate, max(rate, rules.MaxBatchReports))}
+	rest   role.Wait
 }
 
 // takeStray takes a report of a logged batch, which may be one. Elsewhere than at the twin a pledge is a mere repeat.
@@ -56,38 +52,43 @@ func (m *Member) strayPrice(s stray) float64 {
 	return math.Log1p(float64(stored))/2 + math.Log1p(float64(lap))
 }
 
-// passStrays passes on those that are due. It gives one up only once its epoch has surely closed: a clock may be put back.
-func (m *Member) passStrays(now role.Moment) {
-	ss, passed := &m.strays, map[uint64][]*slot{}
-	for ss.resting.Len() > 0 && ss.resting.Front().due <= now.Mono {
+// PassOn returns Copies of some strays that are due, for the peer's repair loop. It gives one up only once its epoch has surely closed: a clock may be put back.
+func (m *Member) PassOn(now role.Moment) (out []wire.Message) {
+	if now.Mono < m.strays.lookAt {
+		return nil
+	}
+	ss, passed, room := &m.strays, map[uint64][]*slot{}, rules.MaxBatchReports
+	for ss.resting.Len() > 0 && ss.resting.Front().rest.Over(now) {
 		m.queueStray(ss.resting.Pop())
 	}
 	ss.due.Serve(now.Budget(params.TickReports), m.strayPrice, func(s stray, _ float64) bool {
-		if ss.passing.Tokens(now.Progress()) <= 0 { // An overload makes strays of most reports.
+		if room--; room < 0 {
+			ss.lookAt = now.Mono
 			return false
 		}
-		if now.Open(s.epoch) {
-			ss.passing.Spend(now.Progress(), float64(s.choice))
+		if ss.lookAt = now.Mono + params.Heartbeat; now.Open(s.epoch) {
 			passed[s.epoch] = append(passed[s.epoch], s.slot)
 		}
 		if ss.due.State("").Waiting > rules.MaxBatchReports { // Otherwise all seats have just passed the same ones.
 			s.passes++
 		}
-		if s.due = now.Mono + params.PassEvery(m.seat.EpochLength()); now.Open(s.epoch) || !now.Connected || now.ClockIsWrong {
+		if s.rest = m.seat.Wait(now, params.PassEvery(m.seat.EpochLength())); now.Open(s.epoch) || !now.Connected || now.ClockIsWrong {
 			ss.resting.Push(s)
 		}
 		return true
 	})
-	if len(passed) == 0 {
-		return
-	}
 	for _, epoch := range slices.Sorted(maps.Keys(passed)) {
+		bodies, path := map[int][]byte{}, m.seat.Router.Place.Seat
 		for _, r := range m.verified(m.recall(epoch, passed[epoch]...)) {
-			assigned, path := m.seat.Rules.Assign(r.Item), m.seat.Router.Place.Seat
-			copies := wire.Message{Kind: wire.Copies, Period: m.seat.Rules.Period(epoch), Body: r.Pack(nil), Lazy: true}
+			assigned := m.seat.Rules.Assign(r.Item)
 			for earlier := range int(m.choice(r.Item)) {
-				m.send(copies.Along(path, m.seat.Self, m.seat.Rules.Layout.At(assigned.Committee(earlier), path)))
+				bodies[assigned.Committee(earlier)] = r.Pack(bodies[assigned.Committee(earlier)])
 			}
 		}
+		for _, committee := range slices.Sorted(maps.Keys(bodies)) {
+			copies := wire.Message{Kind: wire.Copies, Period: m.seat.Rules.Period(epoch), Body: bodies[committee], Lazy: true}
+			out = append(out, copies.Along(path, m.seat.Self, m.seat.Rules.Layout.At(committee, path)))
+		}
 	}
+	return out
 }

@@ -30,6 +30,4 @@ const (
 	LateListing = Stuck + Heartbeat/2
 	LateSync    = Lag / 2
 	LateTick    = 3 * Tick
-	// NamesPerTry is how many names in a probe take as much of the pace as one report.
-	NamesPerTry = 32
 )

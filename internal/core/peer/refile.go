@@ -40,7 +40,7 @@ func (p *Peer) refile(from, to *term) {
 // It returns false if that must be tried again.
 func (p *Peer) file(t *term, report evidence.Report) bool {
 	if report.Renewed() {
-		return t.rules.CheckEvidence(report) != nil || t.reporter.TakeOwn(report)
+		return t.rules.CheckEvidence(report) != nil || t.reporter.TakeAgain(report)
 	}
 	epoch := t.rules.EpochOf(report)
 	if report.Item.Scheme() == evidence.Claim && t.reporter.Has(report.Item, epoch) || t.rules.CheckAccepted(report) != nil {

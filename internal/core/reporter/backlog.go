@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -17,22 +18,28 @@ import (
 // Beyond that some may never go, and an item counts only if several holders send it. So all holders then keep one order:
 // the newest epoch first, and in each the items by their lots. Whatever share of its mail a holder gets out, the others send that share too.
 func (r *Reporter) sendFirstTries() {
-	byLots := false
+	byLots, room := false, 2*params.TickReports/r.usualPaths()
+	try := func(a *attempt) {
+		if r.try(a) {
+			r.tries.Spend(r.now.Mono, 1)
+			room--
+		}
+	}
 	for b := range r.openBooks {
 		byLots = byLots || b.surplus.Len() > 0 || b.heldBack > 0 && b.ready.Len() > 0 && r.now.Mono-b.ready.Front().came > r.seat.EpochLength()*3/4
 	}
 	for b := range r.openBooks {
-		for b.ready.Len() > 0 && (byLots || r.mayTry()) {
+		for b.ready.Len() > 0 && (byLots || room > 0 && r.mayTry()) {
 			if a := b.ready.Pop(); byLots {
 				b.surplus.Set(time.Duration(a.lot), a)
 			} else {
-				r.try(a)
+				try(a)
 			}
 		}
 	}
 	for _, b := range slices.Backward(r.books) {
-		for b.surplus.Len() > 0 && r.now.Open(b.epoch) && (!r.now.Tight || b.epoch >= r.now.Epoch) && r.mayTry() {
-			r.try(b.surplus.Pop())
+		for b.surplus.Len() > 0 && r.now.Open(b.epoch) && (!r.now.Tight || b.epoch >= r.now.Epoch) && room > 0 && r.mayTry() {
+			try(b.surplus.Pop())
 		}
 	}
 }

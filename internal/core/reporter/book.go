@@ -107,7 +107,7 @@ func (b *book) find(term uint64) (index int32, found bool) {
 }
 
 // add enters a logged report, and has it sent if it is sampled.
-func (r *Reporter) add(report evidence.Report, epoch uint64, ref store.Ref) {
+func (r *Reporter) add(report evidence.Report, epoch uint64, ref store.Ref, send func(*attempt)) {
 	if i, found := r.shelf(epoch); !found {
 		r.books = slices.Insert(r.books, i, &book{
 			epoch: epoch, byItem: map[uint64]int32{}, byTerm: map[uint64]int32{}, pending: map[[32]byte]*attempt{}, deposits: map[int]*deposit{},
@@ -123,7 +123,7 @@ func (r *Reporter) add(report evidence.Report, epoch uint64, ref store.Ref) {
 	b.records = append(b.records, record{term: rules.TermOf(digest), report: ref, source: uint8(report.Source()), unsampled: !sampled})
 	if sampled {
 		b.pending[digest] = &attempt{came: r.now.Mono, book: b, record: index, lot: lotOf(report.Item, epoch), digest: digest, assigned: r.seat.Rules.Assign(report.Item)}
-		b.ready.Push(b.pending[digest])
+		send(b.pending[digest])
 	}
 }
 

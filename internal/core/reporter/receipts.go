@@ -70,7 +70,7 @@ func (r *Reporter) TakeReceipt(now role.Moment, receipt rules.Receipt, blame fun
 		return false
 	}
 	for a := range r.ends(receipt) {
-		if a.awaited || a.asked || now.Mono < s.waryUntil || len(receipt.Signatures) > r.seat.Rules.Layout.Paths() {
+		if a.awaited || a.asks > 0 || now.Mono < s.waryUntil || len(receipt.Signatures) > r.seat.Rules.Layout.Paths() {
 			r.check(now, []rules.Receipt{receipt}, blame)
 			return true
 		}
@@ -118,7 +118,6 @@ func (r *Reporter) check(now role.Moment, receipts []rules.Receipt, blames ...fu
 	}
 	for _, v := range verified {
 		if receipt := v.Receipt(); r.awaits(now, receipt) {
-			delete(r.timeouts, receipt.Committee)
 			if ref, ok := r.disk.Append(wire.Message{Kind: wire.Receipt, Period: r.seat.Rules.Period(receipt.Epoch), Body: receipt.Pack()}); ok {
 				r.settle(receipt, ref)
 			}
@@ -133,6 +132,9 @@ func (r *Reporter) settle(receipt rules.Receipt, ref store.Ref) {
 	}
 	for a, choice := range r.ends(receipt) {
 		a.end()
+		for earlier := range choice + 1 {
+			r.failed[a.assigned.Committee(earlier)] = earlier < choice
+		}
 		a.widen(0, max(rules.Keepers, choice+1)) // This is news after a restart.
 		if a.awaited {
 			r.disk.Await()

@@ -1,0 +1,32 @@
+# One budget for all repairs
+
+**The problem.** After a site's cut among 1,000 peers, retries, probes and copies went on while less mail got through (L130).
+Five mechanisms each had a bound of its own, and that of retries was the pace: 150 times the planned mail. The end of any stall also sent every unsaved report again as a first try.
+
+**The rule.** Retries, the probes after a receipt, rounds, sweeps and what a fallback passes on are *chores* of one loop. They take equal turns at one budget, which follows only the holder's own mail.
+A chore looks for more work only once it has sent the last, so a backlog makes longer messages, and a report moves on to its next fallback no faster than retries can leave.
+The ways, the twin and the rounds are as they were, and in calm all fit the budget.
+
+## What it gained
+
+A real reporter among 1,000 peers, with the planned mail, for 80 s (`TestLatenessDoesNotRaiseWhatAHolderSends`). *Late* means that no receipt comes, and a stall ends every 2 s.
+
+| | messages | MB |
+|---|--:|--:|
+| calm, before and after | 60,600 | 2.0 |
+| late, at `a4c60e4b` | 144,000 | 30.4 |
+| late, now | 50,200 | 2.6 |
+
+| deleted | in its place |
+|---|---|
+| The sweeps' ration, a tick's bounds on rounds and probes, the rate of passing on, and repairs' share of the pace | the budget |
+| First tries again after any stall | only after being cut off |
+| Three timeouts make a committee fail, and its new mail then asks a fallback at once | It has failed once a later one has given a receipt in its place, which lateness cannot cause. Only retries heed that |
+| A roll for each tick in which a question came | two a second at most, while pressed |
+
+## What failed, and wrong guesses
+
+- **Remembering no failed committee.** `TestOneSoundCommitteeSavesEveryReport` needs a holder to learn.
+- **The 10 kB/s of retries after that cut may hardly have been retries.** A calm `siege` among 147 has as much: the liars send three quarters of their forgeries as Retries or Copies, and those are counted before a ban drops them.
+
+**Outside the budget** is the answer to a Missing, since a saved report's safety rests on its speed. Honest members send one only for a probe, and liars' are bounded by their queue.
