@@ -112,6 +112,9 @@ func Run(net Network, rec *history.Recorder, opts Options) error {
 	p.recordUsage()
 	rec.Watched(net.Now())
 	p.audit.Store(true)
+	for _, held := range p.heldJuries(p.epochAt(0), p.epochAt(end)+watchEpochs-1) {
+		p.announce(held)
+	}
 
 	p.announce("auditing")
 	if !p.runAudit() {
