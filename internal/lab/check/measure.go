@@ -47,6 +47,7 @@ func (r *run) measure(res *Result) {
 		}
 	}
 	res.Machines, res.Queues = r.machines(), r.queues()
+	s.Attack = r.attack()
 	res.Loads = r.loads(Span{0, r.watched})
 	s.Costs = costs(res.Loads)
 	if flow := r.mailFlow(); flow.From <= flow.To {

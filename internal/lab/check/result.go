@@ -137,6 +137,8 @@ type Summary struct {
 	RosterChanges int `json:"roster_changes"`
 	// LostPeers is how many peers ran on machines that were lost.
 	LostPeers int `json:"lost_peers"`
+	// Attack is set if liars ran on real machines.
+	Attack *Attack `json:"attack,omitempty"`
 	// Sampling is set if listings or counts rest on a sample.
 	Sampling *Sampling `json:"sampling,omitempty"`
 

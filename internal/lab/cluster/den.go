@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	"tallyfold.org/tallyfold/internal/lab/history"
+	liars "tallyfold.org/tallyfold/internal/lab/liar/process"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
@@ -17,6 +19,7 @@ import (
 type den struct {
 	dir     string
 	attacks *os.File
+	deeds   *liars.Deeds
 
 	mu sync.Mutex
 	by []int // of the last line
@@ -34,9 +37,9 @@ func (d *den) order(line trace.Line) error {
 	return json.NewEncoder(d.attacks).Encode(line)
 }
 
-func openDen(root string, liars []int, keys []*sig.PrivateKey) (*den, error) {
+func openDen(root string, members []int, keys []*sig.PrivateKey) (*den, error) {
 	seeds := map[int][]byte{}
-	for _, i := range liars {
+	for _, i := range members {
 		seed := keys[i].Seed()
 		seeds[i] = seed[:]
 	}
@@ -45,8 +48,18 @@ func openDen(root string, liars []int, keys []*sig.PrivateKey) (*den, error) {
 	if err := errors.Join(err, os.MkdirAll(d.dir, 0o755), os.WriteFile(filepath.Join(d.dir, "keys.json"), text, 0o644)); err != nil {
 		return nil, err
 	}
+	if d.deeds, err = liars.OpenDeeds(d.dir); err != nil {
+		return nil, err
+	}
 	d.attacks, err = os.OpenFile(filepath.Join(d.dir, "attacks.jsonl"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_APPEND, 0o644)
 	return d, err
+}
+
+// Deeds returns what this machine's liars have done since the last call.
+func (c *Cluster) Deeds() history.Deeds {
+	c.den.mu.Lock()
+	defer c.den.mu.Unlock()
+	return c.den.deeds.Take()
 }
 
 // Attack tells this machine's liars of a trace's attack line, and starts the twins that it asks for.

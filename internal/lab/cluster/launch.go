@@ -42,6 +42,7 @@ func (c *Cluster) launch(ctx context.Context, h trace.Header, bin string) (err e
 		return err
 	}
 	c.onClose(c.den.attacks.Close)
+	c.onClose(c.den.deeds.Close)
 
 	c.nodes = make([]*node, len(c.layout.places))
 	for i := range c.nodes {

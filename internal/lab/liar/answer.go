@@ -50,7 +50,7 @@ func (l *Liar) hearQuestion(p *plot, m wire.Message) bool {
 // hearAnswer takes the reports out of an answer that a deflating liar carries.
 func (l *Liar) hearAnswer(m *wire.Message) bool {
 	a, err := inquiry.ReadAnswer(m.Body)
-	if err != nil || !l.Does(trace.Deflate) || l.den.has(m.To) {
+	if err != nil || !l.Does(trace.Deflate) || l.den.Has(m.To) {
 		return true
 	}
 	a.Reports = nil
@@ -60,7 +60,7 @@ func (l *Liar) hearAnswer(m *wire.Message) bool {
 
 // spoil gives a receipt that an equivocating liar carries a place in a larger tree, which leads to the same root.
 func (l *Liar) spoil(m *wire.Message) {
-	if r, err := rules.ReadReceipt(m.Epoch, m.Body); err == nil && l.Does(trace.Equivocate) && !l.den.has(m.To) && r.Leaves == 2 && r.Index == 1 {
+	if r, err := rules.ReadReceipt(m.Epoch, m.Body); err == nil && l.Does(trace.Equivocate) && !l.den.Has(m.To) && r.Leaves == 2 && r.Index == 1 {
 		r.Index, r.Leaves = rules.MaxLeaves, rules.MaxLeaves+1
 		m.Body = r.Pack()
 	}

@@ -49,7 +49,7 @@ func (l *Liar) hearReports(p *plot, m *wire.Message) bool {
 	}
 	lost, rest := l.sift(m)
 	end, _ := p.Rules.Layout.Place(m.To)
-	if l.Does(trace.Drop) && !l.den.has(m.Origin) && l.majorityOf(p, end.Committee) != nil {
+	if l.Does(trace.Drop) && !l.den.Has(m.Origin) && l.majorityOf(p, end.Committee) != nil {
 		lost, rest = append(lost, rest...), nil
 	}
 	if len(lost) > 0 && m.Kind != wire.Copies {
@@ -60,7 +60,7 @@ func (l *Liar) hearReports(p *plot, m *wire.Message) bool {
 		return len(rest) > 0 && !l.smuggle(p, *m, rest)
 	}
 	l.note(p, rest)
-	if l.Does(trace.Preempt) && !l.den.has(m.Origin) {
+	if l.Does(trace.Preempt) && !l.den.Has(m.Origin) {
 		l.snatch(p, *m, rest)
 		return false
 	}
@@ -109,7 +109,7 @@ func (l *Liar) reassure(p *plot, came wire.Message, committee int, lost []eviden
 func (l *Liar) hearProbe(p *plot, probe wire.Message) bool {
 	_, isSums := rules.ReadSums(probe.Body)
 	goesOn := isSums || probe.To != l.self || !l.deniesGaps()
-	if !probe.Routed || l.den.has(probe.Origin) {
+	if !probe.Routed || l.den.Has(probe.Origin) {
 		return goesOn
 	}
 	answer := probe.Along(probe.Path, probe.To, probe.Origin)
@@ -148,7 +148,7 @@ func (l *Liar) hearBatch(p *plot, from roster.ID, m wire.Message) {
 	whole := m.Body
 	lost, rest := l.sift(&m)
 	l.note(p, rest)
-	if len(lost) == 0 || l.den.has(from) {
+	if len(lost) == 0 || l.den.Has(from) {
 		return
 	}
 	if b, err := rules.ReadBatch(whole); err == nil {
@@ -158,7 +158,7 @@ func (l *Liar) hearBatch(p *plot, from roster.ID, m wire.Message) {
 
 // hearSeal has a liar that snubs sign nothing of the honest members', or sign falsely.
 func (l *Liar) hearSeal(p *plot, from roster.ID, m *wire.Message) bool {
-	if !l.Does(trace.Snub) || l.den.has(from) {
+	if !l.Does(trace.Snub) || l.den.Has(from) {
 		return !p.snubs(*m)
 	}
 	if seal, err := rules.ReadSeal(m.Body); err == nil && l.reckless {

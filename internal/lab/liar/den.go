@@ -45,11 +45,12 @@ func (d *Den) EnrolLazily(id roster.ID, key func() *sig.PrivateKey) {
 // Attack adds a trace's attack line to the orders. Liars read them on their next tick.
 func (d *Den) Attack(line trace.Line) { d.orders = append(d.orders, line) }
 
-func (d *Den) has(id roster.ID) bool { return int(id) < len(d.keys) && d.keys[id] != nil }
+// Has says whether a peer is a liar.
+func (d *Den) Has(id roster.ID) bool { return int(id) < len(d.keys) && d.keys[id] != nil }
 
 func (d *Den) split(ids []roster.ID) (liars, honest []roster.ID) {
 	for _, id := range ids {
-		if d.has(id) {
+		if d.Has(id) {
 			liars = append(liars, id)
 		} else {
 			honest = append(honest, id)

@@ -32,7 +32,7 @@ type jams struct {
 // hearFetch serves what the liar has announced or proposed behind its core's back.
 func (l *Liar) hearFetch(from roster.ID, m wire.Message) bool {
 	p := l.plot(m.Period)
-	if p == nil || l.den.has(from) {
+	if p == nil || l.den.Has(from) {
 		return true
 	}
 	for _, id := range gossip.IDs(m) {
@@ -52,7 +52,7 @@ func (l *Liar) hearFetch(from roster.ID, m wire.Message) bool {
 // vouch answers an honest peer's summary: this liar has caught up, and has nothing that the peer lacks.
 // An eclipse's victims are told the same, so that they do not know what they miss.
 func (l *Liar) vouch(from roster.ID, summary wire.Message) bool {
-	if l.den.has(from) || !l.Does(trace.Vouch) && !l.plan.victims[from] {
+	if l.den.Has(from) || !l.Does(trace.Vouch) && !l.plan.victims[from] {
 		return false
 	}
 	in := wire.NewReader(summary.Body)

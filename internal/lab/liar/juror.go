@@ -186,7 +186,7 @@ func (l *Liar) certify(p *plot) {
 		}
 		update := l.complete(p, b.Jury, open.Proposal, open.votes).Message()
 		for _, id := range b.Jurors {
-			if l.den.has(id) || l.sayUpdate(id, update) {
+			if l.den.Has(id) || l.sayUpdate(id, update) {
 				l.post(update, id)
 			}
 		}
@@ -198,7 +198,7 @@ func (l *Liar) certify(p *plot) {
 func (l *Liar) complete(p *plot, jury *rules.Jury, proposal rules.Proposal, votes map[int][]byte) rules.Update {
 	digest := proposal.Digest()
 	for rank, id := range jury.Jurors {
-		if len(votes) < jury.Majority() && l.den.has(id) {
+		if len(votes) < jury.Majority() && l.den.Has(id) {
 			votes[rank] = l.cfg.Network.Vote(l.den.keys[id](), rules.VoteDomain, digest[:])
 		}
 	}
@@ -234,7 +234,7 @@ func (l *Liar) hearProposal(p *plot, from roster.ID, m wire.Message) bool {
 		vote := l.cfg.Network.Vote(l.den.keys[l.self](), rules.VoteDomain, digest[:])
 		l.post(p.message(wire.Vote, append(digest[:voteNameBytes], vote...)), from)
 	}
-	if err != nil || l.den.has(from) {
+	if err != nil || l.den.Has(from) {
 		return true
 	}
 	if l.Does(trace.Tease) { // An update's name is known before there is one.

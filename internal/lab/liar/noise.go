@@ -122,7 +122,7 @@ func (l *Liar) garble(frames []peer.Frame) (spoiled []peer.Frame) {
 // misstate tells some neighbours that a liar is far ahead, in epoch and roster version, and others that it has not begun.
 func (l *Liar) misstate(to roster.ID, heartbeat *wire.Message) {
 	switch {
-	case !l.Does(trace.Equivocate) || l.den.has(to):
+	case !l.Does(trace.Equivocate) || l.den.Has(to):
 	case to%2 == 0:
 		heartbeat.Epoch = 0
 	default:

@@ -73,7 +73,7 @@ func (l *Liar) gather(p *plot, r evidence.Report) {
 // proveFirst proves an item that is not listed, in the way that does it least good.
 func (l *Liar) proveFirst(p *plot, known []evidence.Report) {
 	loudness := func(r evidence.Report) int {
-		if l.den.has(r.Holder) { // Liars' names are on all their junk.
+		if l.den.Has(r.Holder) { // Liars' names are on all their junk.
 			return maxNoted
 		}
 		return p.notes.loudness[r.Holder]

@@ -26,7 +26,7 @@ type refrain struct {
 
 // learn keeps a message that the liar sends or carries. Of those that it carries, it keeps only the victims', if it has any.
 func (l *Liar) learn(p *plot, m wire.Message, reports []evidence.Report) {
-	if !l.Does(trace.Repeat) || len(reports) == 0 || l.den.has(m.To) {
+	if !l.Does(trace.Repeat) || len(reports) == 0 || l.den.Has(m.To) {
 		return
 	}
 	victims := l.plan.latest[trace.Repeat].Victims

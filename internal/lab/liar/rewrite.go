@@ -91,7 +91,7 @@ func (l *Liar) outgoing(to roster.ID, m *wire.Message) bool {
 		return false
 	case m.Routed:
 		return m.Origin != l.self || r.sayAlong == nil || r.sayAlong(l, m) // Others' were seen to on their way in.
-	case l.den.has(to):
+	case l.den.Has(to):
 		return true
 	}
 	l.remember(*m)
@@ -107,7 +107,7 @@ func (l *Liar) takeForged(id roster.ID) []byte {
 }
 
 // deceives spares other liars, whose cores would ban this one, and victims, who get nothing.
-func (l *Liar) deceives(id roster.ID) bool { return !l.den.has(id) && !l.plan.victims[id] }
+func (l *Liar) deceives(id roster.ID) bool { return !l.den.Has(id) && !l.plan.victims[id] }
 
 // forge sends a message, unfiltered, to those of some neighbours that it deceives.
 // A lazy one waits for the link's next frame.

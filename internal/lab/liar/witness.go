@@ -122,7 +122,7 @@ func (l *Liar) sayHead(to roster.ID, m *wire.Message) bool {
 func (l *Liar) hearHead(p *plot, from roster.ID, m *wire.Message) bool {
 	head, _, err := witness.ReadProposed(*m)
 	s := l.stand(p)
-	if err != nil || s == nil || l.den.has(head.Proposer) {
+	if err != nil || s == nil || l.den.Has(head.Proposer) {
 		return true
 	}
 	l.proposed = head
@@ -193,7 +193,7 @@ func (l *Liar) certifyHeads(p *plot) {
 			return age > sitFor
 		}
 		for _, id := range p.Router.Neighbours {
-			if m := head.Message(); l.den.has(id) || l.sayUpdate(id, m) {
+			if m := head.Message(); l.den.Has(id) || l.sayUpdate(id, m) {
 				l.post(m, id)
 			}
 		}
@@ -209,7 +209,7 @@ func (l *Liar) completeHead(p *plot, s *stand, open *headBallot) (head rules.Upd
 	voted := came.All()
 	crew.Sound.Signers = make([]byte, len(voted.Signers))
 	for rank, id := range s.Jurors {
-		if l.den.has(id) && !voted.Signed(rank) {
+		if l.den.Has(id) && !voted.Signed(rank) {
 			crew.Sound.Signers[rank/8] |= 1 << (rank % 8)
 		}
 	}

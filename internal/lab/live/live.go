@@ -251,6 +251,9 @@ func (n *network) sampleEffort(rec *history.Recorder, machine int) {
 			return // The record only explains a run, which is as good without it.
 		}
 		e.Honest, e.Liars = n.cluster.CPU()
+		if deeds := n.cluster.Deeds(); at > 0 {
+			e.Deeds = deeds
+		}
 		e.Lab, _, _ = meter.Process(os.Getpid())
 		rec.Effort(e)
 	}

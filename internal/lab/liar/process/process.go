@@ -32,7 +32,7 @@ const (
 
 // Run runs the node in dir as a liar, until the context ends. The den's folder
 // has keys.json, with the seeds of all liars' keys, and attacks.jsonl, which
-// grows; a line with no "by" is for those of the line before. Liars add loot.jsonl, for the evidence that they share.
+// grows; a line with no "by" is for those of the line before. Liars add loot.jsonl, for the evidence that they share, and deeds.jsonl.
 func Run(ctx context.Context, dir, den string, log *slog.Logger) error {
 	orders, err := os.Open(filepath.Join(den, "attacks.jsonl"))
 	if err != nil {
@@ -49,6 +49,11 @@ func Run(ctx context.Context, dir, den string, log *slog.Logger) error {
 		return err
 	}
 	defer looted.Close()
+	deeds, err := os.OpenFile(filepath.Join(den, deedsFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer deeds.Close()
 
 	return node.Run(ctx, dir, node.Options{Log: log, Signatures: trusting{sig.NewEd25519()}, Disk: newCarelessDisk, Wrap: func(core peer.Machine, cfg peer.Config) (peer.Machine, error) {
 		d, err := readKeys(den)
@@ -56,7 +61,7 @@ func Run(ctx context.Context, dir, den string, log *slog.Logger) error {
 			return nil, err
 		}
 		d.Publish = func(r evidence.Report) { _ = json.NewEncoder(loot).Encode(r.Pack(nil)) } // Lost loot only weakens them.
-		return &process{Liar: liar.New(core.(*peer.Peer), cfg, d), den: d, orders: newTail(orders), loot: newTail(looted)}, nil
+		return &process{Liar: liar.New(core.(*peer.Peer), cfg, d), den: d, orders: newTail(orders), loot: newTail(looted), diary: diary{to: deeds}}, nil
 	}})
 }
 
@@ -83,6 +88,7 @@ type process struct {
 	den          *liar.Den
 	orders, loot tail
 	by           []int // of the last order that named any
+	diary        diary
 }
 
 func (p *process) Tick(now clock.Time) peer.Effects {
@@ -112,5 +118,12 @@ func (p *process) Tick(now clock.Time) peer.Effects {
 	if p.Does(trace.Twins) && rand.IntN(twinNapOneIn) == 0 {
 		time.Sleep(twinNap)
 	}
-	return p.Liar.Tick(now)
+	p.diary.noteTick(now.Mono)
+	fx := p.Liar.Tick(now)
+	p.diary.noteFrames(p.den, fx.Frames)
+	p.diary.tickAt = now.Mono + peer.TickEvery + fx.Rest
+	if p.Does(trace.Slow) || p.Does(trace.Twins) {
+		p.diary.tickAt = 0 // It is late on purpose.
+	}
+	return fx
 }
