@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -21,30 +20,25 @@ type ballot struct {
 	motion
 	class class
 	votes map[int][]byte // by rank
-	// narrowVotes counts those of the narrow part. The rest of the jury is asked at widenAt, which is then 0.
-	narrowVotes int
-	widenAt     time.Duration
+	// asked has a place for each rank whose vote is wanted. It says that the proposal was sent on the present link.
+	asked []bool
+	// It had so many votes at countedAt, and fewer before.
+	counted   int
+	countedAt time.Duration
 	// Once the votes have failed together, suspects has the groups of ranks that are yet to be checked, and sound the votes that have held.
 	suspects [][]int
 	sound    map[int][]byte
 }
 
 // TakeVote takes a juror's vote. It is not checked until there is a majority, and then all at once.
-// The whole jury's majority comes before the narrow part's quorum, so late votes count toward narrowing.
 func (j *Juror) TakeVote(from roster.ID, body []byte) {
 	rank, sits := j.jury.Rank(from)
 	if !sits || len(body) != ballotNameBytes+sig.VoteSize {
 		return
 	}
-	for _, b := range append(j.ballots, j.lastCertified) {
-		if b == nil || string(b.digest[:ballotNameBytes]) != string(body[:ballotNameBytes]) || b.votes[rank] != nil {
-			continue
-		}
-		if b.votes[rank] = body[ballotNameBytes:]; rank >= j.jury.NarrowRanks {
-			continue
-		}
-		if b.narrowVotes++; b.narrowVotes == j.jury.NarrowQuorum()+params.SpareVotes && !b.IsPulse() { // Liars who bury an item still vote for pulses.
-			j.width.Set(j.jury.Epoch, true)
+	for _, b := range j.ballots {
+		if string(b.digest[:ballotNameBytes]) == string(body[:ballotNameBytes]) && rank < len(b.asked) && b.votes[rank] == nil {
+			b.votes[rank] = body[ballotNameBytes:]
 		}
 	}
 }
@@ -53,27 +47,42 @@ func (j *Juror) carries(votes map[int][]byte) bool {
 	return j.jury.Carries(func(rank int) bool { return votes[rank] != nil })
 }
 
-// counted leaves out the votes beyond the narrow part, while that is at work and has its quorum, or time to reach it.
-func (j *Juror) counted(now role.Moment, b *ballot, votes map[int][]byte) map[int][]byte {
-	if !j.narrow() || len(b.votes) == b.narrowVotes {
-		return votes
+// ask sends a ballot's proposal to those who lack it, as their links come up. So a ballot outlasts a cut.
+func (j *Juror) ask(now role.Moment, b *ballot, up func(rank int) bool) {
+	if len(b.votes) > b.counted || now.Headless {
+		b.counted, b.countedAt = len(b.votes), now.Mono
 	}
-	narrow := maps.Clone(votes)
-	maps.DeleteFunc(narrow, func(rank int, _ []byte) bool { return rank >= j.jury.NarrowRanks })
-	if j.carries(narrow) || now.Mono < b.expires-params.BallotLife+j.patience(now, b.class) {
-		return narrow
+	if rest := len(j.jury.Jurors) - len(b.asked); rest > 0 && (j.fallsShort(now, b) || !j.jury.NarrowCarries(up)) {
+		b.asked = append(b.asked, make([]bool, rest)...)
 	}
-	return votes
+	j.link(len(b.asked))
+	var to []roster.ID
+	for rank, asked := range b.asked {
+		if b.asked[rank] = b.votes[rank] != nil || up(rank); b.asked[rank] && !asked {
+			to = append(to, j.jury.Jurors[rank])
+		}
+	}
+	if len(to) > 0 {
+		j.send(wire.Message{Kind: wire.Proposal, Period: b.Period, Body: b.Pack(), Loud: b.class.mayBeJunk()}.ForEach(to)...)
+	}
+}
+
+// fallsShort says that a ballot's votes have stopped coming. While they are only slow, the rest of the jury would be no help: it would have to
+// fetch every proof. Liars seldom leave a narrow part many votes short, so the more are missing, the longer they are awaited.
+func (j *Juror) fallsShort(now role.Moment, b *ballot) bool {
+	quorum := j.jury.NarrowQuorum()
+	wait := ballotTime(now, b.class, len(b.points)) * time.Duration(quorum+4*(quorum-b.counted)) / time.Duration(quorum)
+	return now.Mono-b.countedAt >= min(max(wait, j.gathering(now, b.class)), life(now)/2)
 }
 
 // count makes an update of a ballot that has a majority of true votes, and says whether it is over.
-func (j *Juror) count(now role.Moment, b *ballot, checks *int) (over bool) {
-	for len(b.suspects) > 0 || j.carries(j.counted(now, b, b.votes)) {
-		votes := j.counted(now, b, b.sound)
+func (j *Juror) count(b *ballot, checks *int) (over bool) {
+	for len(b.suspects) > 0 || j.carries(b.votes) {
+		votes := b.sound
 		switch {
 		case j.carries(votes): // Or liars could prolong the search, with a false vote in each tick.
 		case len(b.suspects) == 0:
-			votes = j.counted(now, b, b.votes)
+			votes = b.votes
 		case *checks == 0:
 			return false
 		default:
@@ -81,12 +90,9 @@ func (j *Juror) count(now role.Moment, b *ballot, checks *int) (over bool) {
 			j.checkSuspects(b)
 			continue
 		}
-		if !j.worthwhile(b.expires-params.BallotLife, b.points) { // A slow ballot must not make a pulse due.
-			return true
-		}
 		certificate, _ := j.seat.Rules.Certify(j.jury, votes)
 		if u, err := j.seat.Rules.VerifyUpdate(j.jury, rules.Update{Proposal: b.Proposal, Certificate: certificate}); err == nil {
-			j.out.Certified, j.lastCertified = append(j.out.Certified, u), b
+			j.out.Certified = append(j.out.Certified, u)
 			j.most[b.class] = min(rules.MaxEntries, max(j.most[b.class], 2*len(b.Entries)))
 			return true
 		}

@@ -171,7 +171,7 @@ func (j *Juror) hedge(now role.Moment) {
 	}
 	var names []gossip.ID
 	for _, h := range j.heard {
-		if h.loud || h.rank >= params.Proposers || now.Mono < h.expires-params.BallotLife+now.RoundTrip+params.Tick {
+		if h.loud || h.rank >= params.Proposers || now.Mono < h.began+now.RoundTrip+params.Tick {
 			continue
 		}
 		had := len(names)
@@ -194,7 +194,7 @@ func (j *Juror) hedge(now role.Moment) {
 func (j *Juror) grace(now role.Moment, n notice) time.Duration {
 	switch {
 	case j.isRecount(named(n.name)): // It is lazy on its path.
-		return j.gathering(recount) / 2
+		return j.gathering(now, recount) / 2
 	case j.rank == j.lead:
 		return 0
 	}

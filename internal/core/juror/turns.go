@@ -21,7 +21,7 @@ type turns struct {
 	proposers lately[[32]byte, sighting]
 	// ballotTook is how long the lead's last listings took from their proposal, up to a limit: a lying lead can draw that out.
 	ballotTook time.Duration
-	// beatAt is when this juror last proposed plain listings.
+	// beatAt is when the lead last proposed plain listings.
 	beatAt time.Duration
 }
 
@@ -34,21 +34,13 @@ type sighting struct {
 type waiting struct {
 	class class
 	since time.Duration
-	// heldUntil is set while a proposal that names it may yet be certified, and ledUntil while the lead's first may.
-	heldUntil, ledUntil time.Duration
+	// heldUntil is set while a proposal that names it may yet be certified, and signedUntil while the first that this juror signed may.
+	heldUntil, signedUntil time.Duration
 	// coveredBy has a bit for each rank that has had it held. Each can do so once, so
 	// a liar that proposes and then sits on the votes gains one ballot's time.
 	coveredBy uint64
 	proposed  int // so many times, by this juror
 }
-
-// How many round trips a ballot is given, from when its proposal is heard. In one the votes go
-// and the update comes. A ballot with entries needs more, for jurors to fetch their proofs.
-const (
-	emptyBallotTrips = 1
-	ballotTrips      = 4
-	recountsPerTrip  = 32
-)
 
 // place returns how many jurors have their turns before a rank.
 func (t *turns) place(rank int) int {
@@ -68,27 +60,37 @@ func (t *turns) behind(rank int, step time.Duration) time.Duration {
 }
 
 // gathering is the longest that the lead lets the entries of a class gather.
-func (j *Juror) gathering(of class) time.Duration {
+func (j *Juror) gathering(now role.Moment, of class) time.Duration {
 	if of != listing {
 		return params.SlowBeat(j.seat.Sizes().Juries, j.seat.EpochLength())
 	}
-	return params.Beat(j.seat.Sizes().Juries)
+	return min(now.Slow(params.Beat(j.seat.Sizes().Juries)), params.LongestBeat)
 }
 
 // trip is the unit of a juror's waits. On full lines the long messages of a ballot are late, though heartbeats are not.
 func trip(now role.Moment) time.Duration { return max(now.RoundTrip, now.Stretch(2*params.Tick)) }
 
+// ballotTime is how long a ballot is given. In one round trip the votes go and the update comes. The rest are for jurors to fetch proofs.
+// Only those of plain listings are short, and mostly there already.
+func ballotTime(now role.Moment, of class, entries int) time.Duration {
+	const leastTrips, entriesPerTrip = 4, 64
+	if of == recount {
+		entries *= 2
+	}
+	return min(time.Duration(leastTrips+entries/entriesPerTrip)*trip(now), params.BallotLife)
+}
+
 // due returns when this juror should propose a case.
 func (j *Juror) due(now role.Moment, w *waiting) time.Duration {
-	since, wait := w.since, j.gathering(w.class)
-	if now.Pressed && w.class == listing { // Fewer updates leave more time for the rest. Other classes have one ballot at a time anyway.
-		wait = min(max(wait, 2*trip(now)), now.Stretch(wait))
-	}
+	since, wait := w.since, j.gathering(now, w.class)
 	switch {
 	case j.rank != j.lead && w.class != listing:
-		wait = now.Stretch(wait+params.Grace) + j.ballotTook + j.behind(j.rank, 3*trip(now))
+		wait = now.Stretch(wait+params.Grace) + j.behind(j.rank, 3*trip(now))
 	case j.rank != j.lead:
-		wait += now.Stretch(params.Grace) + j.ballotTook + j.behind(j.rank, trip(now))
+		if j.beatAt > since { // The lead is at work, and may have got the proof a beat later.
+			wait *= 2
+		}
+		wait += now.Stretch(params.Grace) + j.behind(j.rank, trip(now))
 	case w.class.mayBeJunk():
 		wait = now.Stretch(wait)
 	case w.class == listing: // So after a lull it waits only a gap, for the other members' proofs.
@@ -99,61 +101,75 @@ func (j *Juror) due(now role.Moment, w *waiting) time.Duration {
 
 // pulseDue returns when this juror should propose a pulse.
 func (j *Juror) pulseDue(now role.Moment) time.Duration {
-	wait := params.Idle + params.Gap*time.Duration(j.seat.Sizes().Juries) + j.behind(j.rank, now.RoundTrip)
+	wait := params.Idle + params.Gap*time.Duration(j.seat.Sizes().Juries) + j.behind(j.rank, trip(now))
 	return max(j.lastCheckpoint+wait, j.idle.heldUntil)
+}
+
+// casesOf returns the cases that a proposal names.
+func (j *Juror) casesOf(h *hearing) (named []*openCase) {
+	for _, p := range h.points {
+		if c := j.cases[p.key]; c != nil {
+			named = append(named, c)
+		}
+	}
+	return named
 }
 
 // cover leaves the proposal of a juror whose turn is earlier the time for a ballot.
 func (j *Juror) cover(now role.Moment, h *hearing) {
-	step, took := now.RoundTrip, time.Duration(0)
-	if h.rank == j.lead && !h.IsPulse() { // Only the lead is left more for being slow, or liars in turn would be.
-		step, took = trip(now), j.ballotTook
-	}
-	behind := j.behind(j.rank, step) - j.behind(h.rank, step)
+	behind := j.behind(j.rank, trip(now)) - j.behind(h.rank, trip(now))
 	if behind <= 0 {
 		return
 	}
-	hold := func(w *waiting, roundTrips time.Duration) {
-		ends := now.Mono + min(roundTrips*step, max(params.BallotLife, ballotTrips*step))
+	hold := func(w *waiting, ballot time.Duration) {
 		if bit := uint64(1) << (h.rank % 64); w.coveredBy&bit == 0 {
-			w.coveredBy, w.heldUntil = w.coveredBy|bit, max(w.heldUntil, ends+behind+took)
-		}
-		if h.rank == j.lead && w.ledUntil == 0 {
-			w.ledUntil = ends
+			w.coveredBy, w.heldUntil = w.coveredBy|bit, max(w.heldUntil, now.Mono+ballot+behind)
 		}
 	}
 	if h.IsPulse() && j.idle.coveredBy == 0 { // Only once, or a few liars in turn could make every peer stale.
-		hold(&j.idle, emptyBallotTrips)
+		hold(&j.idle, trip(now))
 	}
-	var recounts []*openCase
-	for _, p := range h.points {
-		if c := j.cases[p.key]; c != nil && c.class == recount {
-			recounts = append(recounts, c)
-		} else if c != nil {
-			hold(&c.waiting, ballotTrips)
-		}
+	named := j.casesOf(h)
+	if h.rank == j.lead && len(named) > 0 { // Only the lead is left more for being slow, or liars in turn would be.
+		behind, j.beatAt = behind+j.ballotTook, max(j.beatAt, h.began)
 	}
-	for _, c := range recounts { // They are long, and voters fetch them only now.
-		hold(&c.waiting, ballotTrips+time.Duration(len(recounts)/recountsPerTrip))
+	for _, c := range named {
+		hold(&c.waiting, ballotTime(now, c.class, len(named)))
 	}
 }
 
-// early says whether a proposal's rank cannot yet have had its turn: the lead is late with nothing in it by half
-// as much as that rank must allow. Otherwise every liar on the jury could have an update certified as often as the lead.
+// early says whether a proposal's rank cannot yet have had its turn, even by half of the wait that it must allow: the lead is late with nothing in it,
+// or most of it is in a ballot that this juror has just signed. Otherwise every liar on the jury could have an update certified
+// as often as the lead, and honest ranks whose ballots wait for the same proofs would all have theirs.
 func (j *Juror) early(now role.Moment, h *hearing) bool {
-	if h.rank == j.lead {
+	turn := now.Mono - j.behind(h.rank, now.RoundTrip)/2
+	switch {
+	case h.rank == j.lead:
 		return false
+	case h.IsPulse():
+		return turn < j.lastCheckpoint+params.Idle/2
 	}
-	from := h.expires
-	if h.IsPulse() {
-		from = j.lastCheckpoint + params.Idle/2
-	}
-	for _, p := range h.points {
-		if c := j.cases[p.key]; c != nil { // It may have been fetched for this ballot, which must outlast the wait.
-			from = min(from, max(c.since+min(j.gathering(c.class), params.Idle)+params.Grace/2, c.ledUntil))
+	named, late, signed := j.casesOf(h), false, 0
+	for _, c := range named { // It may have been fetched for this ballot, which must outlast the wait.
+		if turn < c.signedUntil {
+			signed++
+		} else if turn >= c.since+min(j.gathering(now, c.class), params.Idle)+params.Grace/2 {
+			late = true
 		}
 	}
-	return now.Mono < from+j.behind(h.rank, now.RoundTrip)/2
+	return !late || 2*signed > len(named)
+}
+
+// makeWay gives new time to the ballots that wait behind a long one, which has just been certified. So a backlog's waits count updates.
+func (j *Juror) makeWay(now role.Moment) {
+	var ahead [classes]int
+	for _, c := range j.order {
+		if n := ahead[c.class]; c.closed {
+			ahead[c.class]++
+		} else if n >= rules.MaxEntries/4 && c.heldUntil != 0 {
+			c.heldUntil = max(c.heldUntil, now.Mono+ballotTime(now, c.class, n)+j.behind(j.rank, trip(now)))
+		}
+	}
 }
 
 // earnsLead says whether the plain listings that have just been closed are a fair part of those that wait, and mostly the oldest.
@@ -184,12 +200,12 @@ func (j *Juror) follow(rank int) {
 	j.lead = rank
 }
 
-// Restart begins every wait again. After a stall all ranks are overdue, and would all propose the same entries.
+// Restart begins every wait again, but for those of open ballots. After a stall all ranks are overdue, and would all propose the same entries.
 func (j *Juror) Restart(now role.Moment) {
 	j.sweep()
 	j.beatAt = now.Mono
 	for _, c := range j.order {
-		c.waiting = waiting{class: c.class, since: now.Mono}
+		c.waiting = waiting{class: c.class, since: now.Mono, heldUntil: c.heldUntil}
 	}
 }
 
@@ -212,7 +228,7 @@ func newAllowance(perWait, burst float64) allowance {
 
 // spend takes one of a rank's proposals from an allowance, if one is left.
 func (j *Juror) spend(now role.Moment, a allowance, rank int, pulse bool) bool {
-	by, wait, burst := asker{-1, false}, j.gathering(listing), a.burst
+	by, wait, burst := asker{-1, false}, params.Beat(j.seat.Sizes().Juries), a.burst
 	if rank != j.lead || pulse {
 		by, wait, burst = asker{rank, pulse}, params.OthersWait+j.behind(rank, params.Tick), min(burst, params.ProposalBurst+1)
 	}

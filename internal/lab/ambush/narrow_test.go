@@ -102,7 +102,7 @@ func TestLiarsMakeAJuryFallShortOnlyAFewTimesInAnEpoch(t *testing.T) {
 			slow++
 		}
 	}
-	if slow == 0 || slow > params.MaxNarrowings {
+	if slow == 0 || slow > 3 {
 		t.Errorf("%d items took over a second", slow)
 	}
 }

@@ -261,6 +261,9 @@ func (p *process) send(f peer.Frame) {
 		return
 	}
 	p.node.sent += int64(len(f.Bytes))
+	if w := p.world; w.overhear != nil {
+		w.overhear(w.Now(), p.node.id, f.To, f.Bytes)
+	}
 	l.current.send(f.Bytes)
 }
 

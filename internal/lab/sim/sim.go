@@ -64,6 +64,8 @@ type Options struct {
 	Revisit bool
 	// Progress, if set, is told of each stage of the run.
 	Progress func(stage string)
+	// Overhear, if set, is shown each frame as it is sent, and the trace's time. It must not keep the frame.
+	Overhear func(at time.Duration, from, to roster.ID, frame []byte)
 }
 
 // Run simulates a trace. Once the trace has begun there is a history, even
@@ -73,6 +75,7 @@ func Run(ctx context.Context, o Options) (*history.History, error) {
 	if err != nil {
 		return nil, err
 	}
+	w.overhear = o.Overhear
 	return w.run(ctx, o)
 }
 

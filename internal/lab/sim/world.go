@@ -35,6 +35,7 @@ type world struct {
 	limits     trace.Limits // the header's
 	oracle     oracle
 	den        *liar.Den
+	overhear   func(at time.Duration, from, to roster.ID, frame []byte)
 	standIns   *standIns // nil unless only a slice of the nodes runs
 }
 
