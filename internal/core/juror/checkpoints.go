@@ -35,12 +35,6 @@ type checkpointer struct {
 // StandsBy says whether its jury is the stand-by.
 func (j *Juror) StandsBy() bool { return j.jury.Index == j.seat.Sizes().Juries }
 
-// replaced says that a later roster version governs its epoch. Its jury only finishes old work, and nobody counts its pulses.
-func (j *Juror) replaced() bool {
-	later := j.seat.Rules.Later
-	return len(later) > 0 && j.jury.Epoch >= later[0].FromEpoch
-}
-
 // resting says that it is on the stand-by, and every jury is at work.
 func (j *Juror) resting() bool { return j.StandsBy() && j.Silent == 0 }
 
