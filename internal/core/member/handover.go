@@ -27,16 +27,17 @@ type handover struct {
 	passing flow.Bucket
 }
 
-// HandOver returns the Copies that are due to the committees of a later version, under which the peer has a seat.
-func (m *Member) HandOver(now role.Moment, to role.Seat) (out []wire.Message) {
+// HandOver returns the Copies that are due to the committees of a later version, under which the peer has had a seat since some epoch.
+func (m *Member) HandOver(now role.Moment, to role.Seat, knownIn uint64) (out []wire.Message) {
 	if m.handover == nil {
 		const headroom = 4 // times what the planned mail needs
-		rate := headroom * rules.Keepers * params.Handovers * float64(m.seat.Sizes().PlannedMail) * m.seat.Rules.Rate()
+		rate := headroom * rules.Keepers * params.Handovers(true) * float64(m.seat.Sizes().PlannedMail) * m.seat.Rules.Rate()
 		m.handover = &handover{sweptTo: now.Mono, passing: flow.NewBucket(rate, rules.MaxBatchReports)}
 	}
 	h := m.handover
 	if h.due.Len() == 0 && now.Connected && now.Mono >= h.sweptTo+params.Heartbeat/4 {
-		m.sweep(now, rules.Before(to.Rules.Roster.FromEpoch, rules.Hold-1))
+		first := rules.Before(to.Rules.Roster.FromEpoch, rules.Hold-1)
+		m.sweep(now, first, params.Handovers(knownIn >= first))
 	}
 	for h.due.Len() > 0 && h.passing.Tokens(now.Mono) > 0 {
 		next := h.due.Pop()
@@ -50,9 +51,9 @@ func (m *Member) HandOver(now role.Moment, to role.Seat) (out []wire.Message) {
 }
 
 // sweep queues the batches, of the open epochs from one on, whose names the member has passed since it last did.
-func (m *Member) sweep(now role.Moment, firstEpoch uint64) {
+func (m *Member) sweep(now role.Moment, firstEpoch uint64, handovers float64) {
 	h, seats := m.handover, float64(len(m.seat.Router.Mates)+1)
-	lap := seats * float64(m.seat.EpochLength()) / params.Handovers
+	lap := seats * float64(m.seat.EpochLength()) / handovers
 	// The wall clock keeps the seats apart, whenever each has started.
 	here := float64(now.Wall.Sub(m.seat.Rules.Genesis.Start))/lap + float64(m.seat.Router.Place.Seat)/seats
 	passed := float64(now.Mono-h.sweptTo) / lap

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
@@ -69,8 +68,8 @@ func (p *Peer) forgetful(t *term) bool {
 
 // mayHaveSavedEarly says whether, before this start, a term's member may have saved reports ahead of its version's first epoch: see refileAll.
 func (p *Peer) mayHaveSavedEarly(t *term) bool {
-	voids := func(old *term) bool { return old.version() < t.version() && t.rules.VoidsReports(old.rules) }
-	return slices.ContainsFunc(p.terms, voids) && p.cfg.Genesis.EpochAt(started(p.now.Time).Add(2*clock.Skew))+rules.Hold > t.rules.Roster.FromEpoch
+	saves := t.version() > 1 && !t.rules.Continues(t.rules.Roster.FromEpoch-1)
+	return saves && p.cfg.Genesis.EpochAt(started(p.now.Time).Add(2*clock.Skew))+rules.Hold > t.rules.Roster.FromEpoch
 }
 
 // knownIn is Moment.KnownIn.

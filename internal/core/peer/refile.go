@@ -13,10 +13,10 @@ import (
 )
 
 // refileAll sees that a term's own reports are filed under every later version that governs an epoch in which they count.
+// It does so as they come, ahead of that version: the peer may be gone by then, and an epoch's mail at once would overload the network.
 func (p *Peer) refileAll(from *term) {
 	for to := range p.seatedTerms {
-		// Nobody else can make a claim anew, and this peer may be gone by the time that the version is in force. So that does not wait.
-		if to.version() > from.version() && (to.rules.Roster.FromEpoch <= p.now.Epoch || to.rules.VoidsReports(from.rules)) {
+		if to.version() > from.version() {
 			p.refile(from, to)
 		}
 	}

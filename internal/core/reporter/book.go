@@ -33,6 +33,7 @@ type record struct {
 	next            int32 // the item's record of another source, or 0
 	source          uint8
 	unsampled       bool
+	inherited       bool // see inherit
 	lost            bool // the disk has damaged it, so the item may be taken again
 }
 
