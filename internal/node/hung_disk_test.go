@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/http/httptrace"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -85,4 +87,24 @@ func TestTicksGoOnWhileAnOldFileIsBeingDeleted(t *testing.T) {
 	}
 	before := ticks()
 	tr.until("more ticks", func() bool { return ticks() > before+10 })
+}
+
+func TestMailThatComesBeforeTheLogIsReadIsTaken(t *testing.T) {
+	tr := newTrial(t, 5*time.Minute, 0)
+	opening, sent := make(chan struct{}), make(chan struct{})
+	release := sync.OnceFunc(func() { close(sent) })
+	defer release()
+	tr.startWith(0, Options{Disk: func(dir string) wal.FS { close(opening); <-sent; return wal.OS(dir) }})
+	<-opening
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { release() }})
+	fingerprint := strings.Repeat("ab", 32)
+	_, err := tr.client(0).Observe(ctx, []client.Observation{{Fingerprint: fingerprint}}, client.WaitDisk)
+	if refusal, refused := errors.AsType[*client.Error](err); !refused || refusal.Code != http.StatusServiceUnavailable {
+		t.Fatalf("a node that is alone should answer that it has no epoch: %v", err)
+	}
+	tr.start(1, 2, 3, 4)
+	tr.until("the report to be saved", func() bool {
+		report, _ := tr.client(0).Report(t.Context(), fingerprint, "", 0)
+		return report.State == client.Saved
+	})
 }
