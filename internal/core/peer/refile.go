@@ -28,7 +28,10 @@ func (p *Peer) refile(from, to *term) {
 	for epoch := first; epoch <= p.now.Epoch && p.rosters.At(epoch).Version <= to.version(); epoch++ {
 		place := to.rules.Period(epoch)
 		for ; from.refiled[place] < from.reporter.Held(epoch) && room > 0; room-- {
-			if report, intact := from.reporter.Own(epoch, from.refiled[place]); intact && !p.file(to, report) {
+			// A version that comes late finds an epoch's saved reports. They go as repairs do, once its links have had time to come up.
+			fresh := !from.reporter.Saved(epoch, from.refiled[place])
+			early := !fresh && to.rules.Continues(epoch) && p.now.Mono < to.openedAt+params.Lag
+			if report, intact := from.reporter.Own(epoch, from.refiled[place]); early || intact && !p.file(to, report, fresh) {
 				return
 			}
 			from.refiled[place]++
@@ -38,7 +41,7 @@ func (p *Peer) refile(from, to *term) {
 
 // file gives a term's reporter a report that was made under another version, if it can count under this one.
 // It returns false if that must be tried again.
-func (p *Peer) file(t *term, report evidence.Report) bool {
+func (p *Peer) file(t *term, report evidence.Report, fresh bool) bool {
 	if report.Renewed() {
 		return t.rules.CheckEvidence(report) != nil || t.reporter.TakeAgain(report)
 	}
@@ -53,7 +56,10 @@ func (p *Peer) file(t *term, report evidence.Report) bool {
 			return true
 		}
 	}
-	return t.reporter.TakeOwn(report)
+	if fresh {
+		return t.reporter.TakeOwn(report)
+	}
+	return t.reporter.TakeAgain(report)
 }
 
 // A shelf has one epoch's own reports that were logged under a version that the peer no longer serves.
@@ -88,7 +94,7 @@ func (p *Peer) fileShelved() {
 		s, t := p.shelves[epoch], p.termFor(epoch)
 		for ; t != nil && s.keys.Len() > 0 && room > 0; room-- {
 			for _, report := range p.shelved(epoch, s.keys.Front()) {
-				if epoch >= p.calendar.oldest && !p.file(t, report) {
+				if epoch >= p.calendar.oldest && !p.file(t, report, true) {
 					return
 				}
 			}

@@ -53,7 +53,7 @@ func (p *Peer) tickKeeper(t *term) {
 	for _, late := range kept.Late {
 		to := p.inForce()
 		if to.seated() && to.rules.Renews(to.rules.EpochOf(late.Original()), p.now.Epoch) && p.feed.List.Covered(late.Item, to.rules.EpochOf(late)) == 0 {
-			p.file(to, late.Renew(p.cfg.Network, to.seat.Key, p.now.Wall))
+			p.file(to, late.Renew(p.cfg.Network, to.seat.Key, p.now.Wall), false)
 		}
 	}
 }
