@@ -37,6 +37,8 @@ type record struct {
 	lost            bool // the disk has damaged it, so the item may be taken again
 }
 
+func (r *record) saved() bool { return r.receipt.Len() > 0 || r.inherited }
+
 // A deposit is the records of a book that have been sent to one committee.
 type deposit struct {
 	parts [beyondTwin + 1][]int32

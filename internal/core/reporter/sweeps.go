@@ -56,7 +56,7 @@ func (r *Reporter) sweep() {
 		s := ss.all[i]
 		for range min(s.left, rules.MaxBatchReports) {
 			switch index := s.records[s.next%len(s.records)]; {
-			case s.book.records[index].receipt.Len() == 0 && !s.book.records[index].inherited, !r.now.Open(s.book.epoch): // It is being retried, or is past that.
+			case !s.book.records[index].saved(), !r.now.Open(s.book.epoch): // It is being retried, or is past that.
 			case s.slides:
 				r.slide(s.book, index, s.on)
 			default:
