@@ -28,6 +28,9 @@ Do the failures still lose nothing, now at full size and mail? And has the jury'
 
 The sixth cluster's later runs had no question written first. They replayed the site cut after each fix, and played `peak` at 5,000 and `siege` at the last commit. All six took 610 core-hours.
 
+**Seventh cluster: two networks of 1,000 peers on 14 machines each, with packets of 1,500 bytes.** Peers now slow their tempo before their mail, repair within a budget, keep slow links, and file mail ahead of a roster change.
+One machine has no distance, loss or tunnels, and its peers have under half as many links to change. Do a roster change and a cut site still tip 1,000 peers over? Does a loss of power still lose items? Is p99 under 2 s?
+
 ## Every run
 
 They are on 112 cores unless the row says otherwise, and faults are under `siege`. [The summaries](three-sites.jsonl) have the rest. No run broke `not_listed`, `saved`, `once` or `epoch`.
