@@ -14,6 +14,7 @@ import (
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // No peer lies. A report is saved in the last epoch of a roster version, and its holder goes down.
@@ -672,4 +673,20 @@ func TestAnEmptyDiskDeniesNoReportOfAVersionThatItHasNoUpdateOf(t *testing.T) {
 	w.run(8 * time.Second)
 	w.wantHolder(asker, item, 5, holder)
 	w.wantHolder(wiped, item, 5, holder)
+}
+
+// A node reads its keys again as each version comes.
+func TestAReportThatWasFiledAheadAsksForNoSecondReceipt(t *testing.T) {
+	w := newTown(t, 34, 20*time.Second)
+	w.change(w.Next(3, func(*roster.Draft) {}))
+	w.peers[0].SetKeys([]*sig.PrivateKey{sig.FromSeed(w.Key(0).Seed())})
+	item, ahead := w.claimAt(0), w.Watch(scene.Reports, scene.Under(2))
+	w.run(25*time.Second - w.elapsed)
+	w.save(item, 0)
+	w.run(39*time.Second - w.elapsed)
+	ahead.Lift()
+	w.Watch(scene.Receipts, scene.Under(2)).MayBeIdle().Do(func(_, _ roster.ID, _ wire.Message) { t.Error("the new committee gave a receipt") })
+	w.run(6 * time.Second)
+	w.restart(0)
+	w.run(10 * time.Second)
 }
