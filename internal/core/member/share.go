@@ -43,7 +43,7 @@ func (m *Member) worthSharing(g Growth, s *slot, known int) bool {
 		return false
 	}
 	own := len(m.unsharedBeside(held{s, g.Epoch}))
-	return own > 0 && known+params.ShareFactor*own >= need
+	return own > 0 && known+params.ShareFactor*own >= need && !m.seat.Rules.Continues(m.epoch)
 }
 
 // unsharedBeside returns the unshared reports of a slot's item, of the epochs that can count with its own.
