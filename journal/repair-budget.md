@@ -24,6 +24,12 @@ A real reporter among 1,000 peers, with the planned mail, for 80 s (`TestLatenes
 | Three timeouts make a committee fail, and its new mail then asks a fallback at once | It has failed once a later one has given a receipt in its place, which lateness cannot cause. Only retries heed that |
 | A roll for each tick in which a question came | two a second at most, while pressed |
 
+## The window's pages
+
+When a third of the peers returned, a keeper paged through each differing shelf of all its partners at once. In the promise check's `slow_anyhow`, that went from 0.2% of the cores to 21%.
+It now rests a partner whose page was three quarters repeats, for 1.5 s at most. In `TestShelvesThatHardlyDifferAreComparedSlowly`, a member's busiest second went from 74 pages to under 16.
+The price: if liars keep a long shelf different, a report at its end comes about ten times later, and tallies wait for it.
+
 ## What failed, and wrong guesses
 
 - **Remembering no failed committee.** `TestOneSoundCommitteeSavesEveryReport` needs a holder to learn.

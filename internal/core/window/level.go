@@ -240,6 +240,8 @@ func (k *Keeper) takePage(now role.Moment, p *partner, in *wire.Reader) ([]wire.
 		if k.caughtUp {
 			p.askAt = now.Mono + min(params.CompareEvery, untilSettled)
 		}
+	} else if 4*len(kept) < len(reports) { // Others have been quicker. By the time that they have done, the sums will agree.
+		p.askAt = now.Mono + min(2*params.Tick*time.Duration(len(k.partners)), params.Lag/2)*time.Duration(len(reports))/params.PageReports
 	} else if askedAt == p.askedAt {
 		ask, asking := k.ask(now, p)
 		return []wire.Message{ask}, work + asking

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -306,4 +307,25 @@ func TestAKeeperWaitsForJustWhatItMayHaveMissed(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Each member has the same long shelf, and then one report that no other has.
+func TestShelvesThatHardlyDifferAreComparedSlowly(t *testing.T) {
+	const peers, common = 16, 8 * params.PageReports
+	w := newTown(t, peers, 50)
+	var reports []evidence.Report
+	for i := range common {
+		reports = append(reports, w.net.Report(rulestest.Item(2+i), 0, w.epoch()))
+	}
+	for _, h := range w.houses {
+		h.fresh[w.epoch()] = append(slices.Clip(reports), w.net.Report(item, h.id, w.epoch()))
+	}
+	page := len(evidence.PackAll(reports[:params.PageReports]))
+	for range 3 * rulestest.Epoch / time.Second {
+		before := w.sent
+		if w.pass(time.Second); w.sent-before > peers*peers*page {
+			t.Fatalf("in one second, each was sent %d pages", (w.sent-before)/peers/page)
+		}
+	}
+	w.needCount(item, peers)
 }
