@@ -79,9 +79,6 @@ func (w *Witness) boxesFor(from roster.ID, m wire.Message) (boxes []*box, honest
 	if m.Routed && (layout.Meshed() || m.Origin != layout.At(w.committeeOf(m.Origin), m.Path)) {
 		return nil, false
 	}
-	if _, asked := w.ends[m.Origin]; asked {
-		w.ends[m.Origin] = true
-	}
 	for _, b := range w.ballots {
 		boxes = append(boxes, b.box)
 	}

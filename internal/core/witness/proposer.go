@@ -6,6 +6,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/core/route"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -16,10 +17,6 @@ type proposer struct {
 	ballots []*ballot
 	// againAt is, by kind, when it may next propose.
 	againAt map[int]time.Duration
-	// ends says, of each member that was last asked to gather votes, whether it has answered.
-	ends map[roster.ID]bool
-	// waryUntil is when it stops minding that a ballot had to be repeated.
-	waryUntil time.Duration
 }
 
 // A ballot is one of this witness's heads, and the votes that have come for it.
@@ -28,25 +25,21 @@ type ballot struct {
 	box      *box
 	proposed wire.Message
 	opened   time.Duration
-	repeated bool
+	// paths is on how many each committee is asked next, and askAt when.
+	paths int
+	askAt time.Duration
 }
 
-func (w *Witness) propose(now role.Moment, heard func(roster.ID) bool) {
+func (w *Witness) propose(now role.Moment) {
 	v := w.seat.Rules
-	for _, b := range w.ballots {
-		if !b.repeated && now.Mono >= b.opened+max(params.Idle/2, w.ballotTime(now)) { // Links may have come up since.
-			b.repeated, w.waryUntil = true, now.Mono+params.Ban
-			w.ask(now, b, heard)
-		}
-	}
 	if !w.book.Stores() { // Its head would leave out what others have long had.
 		return
 	}
 	rank, _ := w.panels.Witnesses(now.Epoch).Rank(w.seat.Self)
 	for kind := rules.BareHead; kind <= rules.ClosingHead; kind++ {
-		if w.wants(now, kind) && w.isDue(now, rank, kind) && w.book.Valid(v.Period(now.Epoch)) && w.open(now, kind, heard) {
+		if w.wants(now, kind) && w.isDue(now, rank, kind) && w.book.Valid(v.Period(now.Epoch)) && w.open(now, kind) {
 			// The later the rank, the more seldom it tries. Or after a long outage all would, all the time.
-			w.againAt[kind] = now.Mono + params.Idle + w.wait(now, rank)*time.Duration(1+rank/params.Proposers)
+			w.againAt[kind] = now.Mono + min(now.Stretch(params.Idle), params.BallotLife) + w.wait(now, rank)*time.Duration(1+rank/params.Proposers)
 		}
 	}
 }
@@ -61,8 +54,7 @@ func (w *Witness) ballotTime(now role.Moment) time.Duration {
 
 func (w *Witness) isDue(now role.Moment, rank, kind int) bool {
 	due := w.due(now, rank, kind)
-	hasOne := now.Pressed && slices.ContainsFunc(w.ballots, func(b *ballot) bool { return b.Jury == kind })
-	if hasOne || now.Mono < max(due+w.wait(now, rank), w.againAt[kind]) {
+	if now.Mono < max(due+w.wait(now, rank), w.againAt[kind]) {
 		return false
 	}
 	if owner, ownersKind, slotted := w.slot(now); slotted && kind != rules.ClosingHead && (now.Pressed || rank >= params.Proposers) {
@@ -71,11 +63,8 @@ func (w *Witness) isDue(now role.Moment, rank, kind int) bool {
 	// An earlier rank that has proposed is left a ballot's time. But only the first is, or liars in turn could make all doubt.
 	for _, h := range w.hearings {
 		if h.Jury == kind && h.rank < rank && h.came > due-params.Idle/2 {
-			behind := w.wait(now, rank) - w.wait(now, h.rank+1)
-			if now.Pressed { // That one is probably only slow, and so will each be that is between.
-				behind = max(behind, time.Duration(rank-h.rank-1)*now.Stretch(params.HeadStep))
-			}
-			return now.Mono >= h.came+min(w.ballotTime(now), now.Stretch(params.Idle/2))+behind
+			ballot := min(now.Stretch(min(w.ballotTime(now), params.Idle/2)), params.Idle)
+			return now.Mono >= h.came+ballot+now.Stretch(w.wait(now, rank)-w.wait(now, h.rank+1))
 		}
 	}
 	return true
@@ -97,7 +86,7 @@ func (w *Witness) slot(now role.Moment) (rank, kind int, slotted bool) {
 }
 
 // open proposes a head, unless it would need an anchor that the witness lacks.
-func (w *Witness) open(now role.Moment, kind int, heard func(roster.ID) bool) bool {
+func (w *Witness) open(now role.Moment, kind int) bool {
 	v := w.seat.Rules
 	anchor, anchored := w.book.Anchor(v.Roster, v.Previous, now.Epoch)
 	if kind != rules.BareHead && !anchored {
@@ -112,49 +101,41 @@ func (w *Witness) open(now role.Moment, kind int, heard func(roster.ID) bool) bo
 		head.Names = append(head.Names[:min(len(head.Names), rules.MaxNames-1)], anchor...)
 	}
 	head.Past = w.book.Past(head)
-	b := &ballot{Proposal: head, box: w.newBox(head.Name()), opened: now.Mono}
-	b.proposed, w.ballots = Proposed(v.Network, w.seat.Key, head), append(w.ballots, b)
-	w.ask(now, b, heard)
+	w.ballots = append(w.ballots, &ballot{
+		Proposal: head, box: w.newBox(head.Name()), proposed: Proposed(v.Network, w.seat.Key, head), opened: now.Mono, paths: params.FewHeadPaths,
+	})
 	return true
 }
 
-// width returns on how many paths to ask each committee: as many as a report takes, unless nearly all have been answering.
-// Each path costs a check at its end, and every member a question and a vote.
-func (w *Witness) width(now role.Moment) int {
-	silent := 0
-	for _, answered := range w.ends {
-		if !answered {
-			silent++
-		}
-	}
-	if now.Mono < w.waryUntil || silent*params.CutShare >= len(w.ends) {
-		if now.Pressed { // Then slowness is likelier than liars, and the repeat takes as many again.
-			return (w.seat.Sizes().Paths + 1) / 2
-		}
-		return w.seat.Sizes().Paths
-	}
-	return params.FewHeadPaths
-}
-
-// ask sends a proposed head to every witness, or on some paths to each committee. A pressed one leaves out those of which two thirds have voted.
+// ask sends a proposed head to every witness, or on some paths to each committee. Each path costs a check at its end, and every
+// member a question and a vote. So a ballot begins with few, and takes three times as many whenever its time has doubled.
 func (w *Witness) ask(now role.Moment, b *ballot, heard func(roster.ID) bool) {
-	layout, witnesses, m := w.seat.Rules.Layout, b.box.witnesses, b.proposed
+	layout, witnesses, width := w.seat.Rules.Layout, b.box.witnesses, b.paths
+	b.paths, b.askAt = min(3*width, w.seat.Sizes().Paths), now.Mono+max(now.Mono-b.opened, min(now.Stretch(5*now.RoundTrip), params.Idle))
 	if layout.Meshed() {
-		w.send(m.ForEach(witnesses.Jurors)...)
+		w.send(b.proposed.ForEach(witnesses.Jurors)...)
 		return
 	}
-	shut := func(path int) bool { return !heard(layout.At(w.seat.Committee(), path)) }
-	width := w.width(now)
-	w.ends = map[roster.ID]bool{}
+	// The first paths are those of the last head's signers, who are up and quick. Liars can be too, so later ones are by chance alone.
+	signed := map[roster.ID]bool{}
+	if last := w.book.Prompt(b.Version, b.Jury); last != nil && width == params.FewHeadPaths {
+		for _, id := range last.Update().Votes().All().Voters(last.Signers()) {
+			signed[id] = true
+		}
+	}
 	for _, committee := range witnesses.Committees {
-		if i, found := b.box.find(committee); found && now.Pressed && 3*b.box.groups[i].best().Count() >= 2*layout.Size(committee) {
-			continue
+		var tried, others []wire.Message
+		for _, path := range w.random.Perm(layout.Size(committee)) {
+			switch m := b.proposed.Along(path, w.seat.Self, layout.At(committee, path)); {
+			case !heard(layout.At(w.seat.Committee(), path)):
+			case slices.ContainsFunc(route.Way(nil, layout, m)[1:], func(id roster.ID) bool { return !signed[id] }):
+				others = append(others, m)
+			default:
+				tried = append(tried, m)
+			}
 		}
-		paths := slices.DeleteFunc(w.random.Perm(layout.Size(committee)), shut)
-		for _, path := range paths[:min(len(paths), width)] {
-			w.ends[layout.At(committee, path)] = false
-			w.send(m.Along(path, w.seat.Self, layout.At(committee, path)))
-		}
+		tried = append(tried, others...)
+		w.send(tried[:min(len(tried), width)]...)
 	}
 }
 

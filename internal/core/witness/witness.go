@@ -78,9 +78,14 @@ func (w *Witness) Tick(now role.Moment, heard func(roster.ID) bool) Output {
 	w.attend(now, heard, &checks)
 	w.certify(now, &checks)
 	if now.Connected && v.Genesis.EpochAt(now.Wall) >= v.Roster.FromEpoch && !now.Wall.Before(v.Genesis.Start) {
-		w.propose(now, heard)
+		w.propose(now)
 	} else {
 		w.restedAt = now.Mono
+	}
+	for _, b := range w.ballots {
+		if now.Mono >= b.askAt && now.Mono < b.opened+params.HeadLife {
+			w.ask(now, b, heard)
+		}
 	}
 	out := w.out
 	w.out = Output{}
@@ -125,8 +130,11 @@ func (w *Witness) last(now role.Moment, rank, kind int) time.Duration {
 	if h == nil {
 		return -params.Fresh
 	}
-	if by, _ := h.Signers().Rank(h.Update().Proposer); by < rank && h.Signers().Epoch == now.Epoch {
+	switch by, _ := h.Signers().Rank(h.Update().Proposer); {
+	case by < rank && h.Signers().Epoch == now.Epoch:
 		return h.Came
+	case by > rank: // With a slow clock it would otherwise be beaten each time, and both would propose.
+		return max(min(h.Made, h.Came-w.ballotTime(now)), h.Came-params.Idle)
 	}
 	return max(h.Made, h.Came-params.Idle) // Or several ranks would be overdue at once.
 }
@@ -140,6 +148,6 @@ func (w *Witness) wait(now role.Moment, rank int) time.Duration {
 	if !w.seat.Rules.Layout.Meshed() { // A proposal takes three hops to be heard.
 		step *= 2
 	}
-	step = min(step, now.Stretch(params.HeadStep))
+	step = min(step, params.HeadStep)
 	return time.Duration(rank+1)*step + time.Duration(rank/params.Proposers)*params.Standby
 }
