@@ -17,8 +17,10 @@ type Book struct {
 	Valid func(wire.Period) bool
 }
 
-// Stores says whether the disk keeps up with the updates.
-func (b Book) Stores() bool { return !b.Standing.DiskIsBehind }
+// Stores says whether the disk has all that the next head may have to cover. A witness goes on voting while it is less far behind than that.
+func (b Book) Stores() bool {
+	return !b.diskIsBehind(b.Standing.judgedAt.Mono - params.OweAfter + params.NameAfter)
+}
 
 // CaughtUp says whether the peer has been level with its neighbours since its start. Until then it may lack what it once had.
 func (b Book) CaughtUp() bool { return b.caughtUpIn != 0 }
