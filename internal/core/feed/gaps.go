@@ -118,8 +118,8 @@ func (f *Feed) hasGaps(now role.Moment, c comparison, levelWithEveryMember bool)
 	if f.pass(&f.levelWithMost, now.Mono, most && !waiting); !f.levelWithMost.reached {
 		return true
 	}
-	// Two round trips let the inventories of farther neighbours come.
-	return hadGaps && (now.Mono < f.levelWithMost.at+2*now.RoundTrip || !f.disk.Safe(f.levelWithMost.logged))
+	// Two round trips let the inventories of farther neighbours come. A peer's own slowness makes those seem long, so they count for a second at most.
+	return hadGaps && (now.Mono < f.levelWithMost.at+min(2*now.RoundTrip, params.Heartbeat) || !f.disk.Safe(f.levelWithMost.logged))
 }
 
 // patient says whether more is still worth waiting for. A liar can seem to serve for ever, so once
