@@ -18,7 +18,7 @@ Of 2,000 simulated foundings, 146 had such a jury in one of four epochs. We play
 | 14 or more on both | 247, 251, 687 | 11, 8, 8 | 14 to 15 s |
 
 So one more liar makes the difference, and the next honest jury lists the items. None of these runs broke `listed`; we take the original's six for a longer spell of the same.
-That is N33 of the known issues, at sizes of which `init` warns. `tallylab run` and `sim` now say when liars held a jury. It excuses nothing.
+Like N33 of the known issues, it needs sizes of which `init` warns. `tallylab run` and `sim` now say when liars held a jury. It excuses nothing.
 
 ## The promise check's `slow_anyhow`
 
