@@ -28,7 +28,7 @@ A real reporter among 1,000 peers, with the planned mail, for 80 s (`TestLatenes
 
 When a third of the peers returned, a keeper paged through each differing shelf of all its partners at once. In the promise check's `slow_anyhow`, that went from 0.2% of the cores to 21%.
 It now rests a partner whose page was three quarters repeats, for 1.5 s at most. In `TestShelvesThatHardlyDifferAreComparedSlowly`, a member's busiest second went from 74 pages to under 16.
-The price: if liars keep a long shelf different, a report at its end comes about ten times later, and tallies wait for it.
+At first (`75960355`) that made a report at the end of a long shelf come ten times later, after the three epochs that are promised. So the rests within a shelf now come to half an epoch.
 
 ## What failed, and wrong guesses
 

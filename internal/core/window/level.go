@@ -240,13 +240,27 @@ func (k *Keeper) takePage(now role.Moment, p *partner, in *wire.Reader) ([]wire.
 		if k.caughtUp {
 			p.askAt = now.Mono + min(params.CompareEvery, untilSettled)
 		}
-	} else if 4*len(kept) < len(reports) { // Others have been quicker. By the time that they have done, the sums will agree.
-		p.askAt = now.Mono + min(2*params.Tick*time.Duration(len(k.partners)), params.Lag/2)*time.Duration(len(reports))/params.PageReports
+	} else if rest := k.restAfter(reports, len(kept)); rest > 0 {
+		p.askAt = now.Mono + rest
 	} else if askedAt == p.askedAt {
 		ask, asking := k.ask(now, p)
 		return []wire.Message{ask}, work + asking
 	}
 	return nil, work
+}
+
+// restAfter returns how long to leave a partner whose page had so much news. If others have been quicker, the sums will agree once they have done.
+// But this one may be alone in having a shelf's last report, so the rests within a shelf come to about half an epoch at most.
+func (k *Keeper) restAfter(page []evidence.Report, news int) time.Duration {
+	if 4*news >= len(page) {
+		return 0
+	}
+	each := min(2*params.Tick*time.Duration(len(k.partners)), params.Lag/2) / params.PageReports
+	shelf := k.view(k.seat.Rules.EpochOf(page[0]))
+	if each*time.Duration(k.random.IntN(1+len(shelf.keepers))) > k.seat.EpochLength()/2 {
+		return 0
+	}
+	return each * time.Duration(len(page))
 }
 
 // advance notes that a partner has sent a shelf up to a place, and where that ends.

@@ -329,3 +329,18 @@ func TestShelvesThatHardlyDifferAreComparedSlowly(t *testing.T) {
 	}
 	w.needCount(item, peers)
 }
+
+func TestAReportAtTheEndOfALongShelfIsPassedOnInThreeEpochs(t *testing.T) {
+	const peers = 11 // A rest is then one of the town's steps.
+	w := newTown(t, peers, 50)
+	var reports []evidence.Report
+	for i := range 70 * params.PageReports {
+		reports = append(reports, w.net.Report(rulestest.Item(2+i), roster.ID(i%peers), w.epoch()))
+	}
+	for _, h := range w.houses {
+		h.fresh[w.epoch()] = slices.Clip(reports)
+	}
+	w.file(w.net.Report(item, 0, w.epoch()))
+	w.passEpochs(3)
+	w.needCount(item, 1)
+}
