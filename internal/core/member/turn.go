@@ -160,6 +160,9 @@ func (m *Member) spareWait(now role.Moment, rank int, urgent bool) role.Wait {
 // turnOf returns the number of a seat's latest turn. The seats' turns are evenly apart.
 func (m *Member) turnOf(now role.Moment, seat int) (turn int64, untilNext time.Duration) {
 	every := params.Turn(m.seat.EpochLength())
+	if now.Pressed {
+		every *= 2
+	}
 	at := time.Duration(now.Wall.UnixNano()) - every*time.Duration(seat)/time.Duration(m.seats())
 	return int64(at / every), every - at%every
 }

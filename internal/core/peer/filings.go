@@ -118,8 +118,8 @@ func (p *Peer) awaitCheck(t *term, f filing, work params.Work) {
 // tickFilings checks each pile, unless its checks have lately been many and nothing needs this one.
 func (p *Peer) tickFilings(t *term) {
 	for _, u := range [...]*pile{&t.unchecked.main, &t.unchecked.firstTries, &t.unchecked.others} {
-		if len(u.filings) > 0 && (u.checks.Tokens(p.now.Mono) >= 1 || u.due || u.hasBatch && t.member.AwaitsBatches(p.now)) {
-			u.checks.Spend(p.now.Mono, min(1, u.checks.Tokens(p.now.Mono)))
+		if len(u.filings) > 0 && (u.checks.Tokens(p.now.Progress()) >= 1 || u.due || u.hasBatch && t.member.AwaitsBatches(p.now)) {
+			u.checks.Spend(p.now.Progress(), min(1, u.checks.Tokens(p.now.Progress())))
 			p.checkFilings(t, u)
 		}
 	}
