@@ -31,21 +31,56 @@ type limits struct {
 
 // rooms is what holders have used in one epoch.
 type rooms struct {
-	// stored counts each one's reports that are at home here, at their twin, and at a later fallback.
-	// Anyone can send a large relay's reports to all their fallbacks, and must crowd out none that are at home.
-	stored map[roster.ID][rules.Keepers + 1]int32
-	atHome int
+	accounts map[roster.ID]*account
+	atHome   int
 	// crowded says that a holder has been refused room.
 	crowded bool
 }
 
-// charge counts a slot against its holder, or with -1 gives a forgery's room back to its victim.
-func (rs *rooms) charge(s *slot, reports int32) {
-	stored := rs.stored[s.holder]
-	if stored[min(s.choice, rules.Keepers)] += reports; s.choice == 0 {
+// An account is one holder's reports, verified or not.
+type account struct {
+	// stored counts those that are at home here, at their twin, and at a later fallback.
+	// Anyone can send a large relay's reports to all their fallbacks, and must crowd out none that are at home.
+	stored [rules.Keepers + 1]int32
+	// Until the epoch closes, these have their terms for the holder to probe for. Those at a later fallback are in no sum.
+	summed, slid []uint64
+}
+
+func (x *index) account(holder roster.ID) account {
+	if x != nil {
+		if a := x.accounts[holder]; a != nil {
+			return *a
+		}
+	}
+	return account{}
+}
+
+// charge counts a slot against its holder.
+func (rs *rooms) charge(s *slot, term uint64) {
+	terms := rs.book(s, 1)
+	*terms = append(roomy(*terms), term)
+}
+
+// refund gives a forgery's room back to its victim.
+func (rs *rooms) refund(s *slot, term uint64) {
+	terms := rs.book(s, -1)
+	if at := slices.Index(*terms, term); at >= 0 {
+		*terms = slices.Delete(*terms, at, at+1)
+	}
+}
+
+func (rs *rooms) book(s *slot, reports int32) (terms *[]uint64) {
+	a := rs.accounts[s.holder]
+	if a == nil {
+		a = &account{}
+		rs.accounts[s.holder] = a
+	}
+	if a.stored[min(s.choice, rules.Keepers)] += reports; s.choice >= rules.Keepers {
+		return &a.slid
+	} else if s.choice == 0 {
 		rs.atHome += int(reports)
 	}
-	rs.stored[s.holder] = stored
+	return &a.summed
 }
 
 func newLimits(seat role.Seat) limits {
@@ -98,7 +133,7 @@ func (l *limits) spare(x *index, holder roster.ID, choice uint8) int {
 	if choice >= rules.Keepers {
 		room /= 1 + rules.Fallbacks - rules.Keepers
 	}
-	return room - int(x.stored[holder][min(choice, rules.Keepers)])
+	return room - int(x.account(holder).stored[min(choice, rules.Keepers)])
 }
 
 // hasRoom says whether an epoch takes one more report of a holder.
@@ -160,7 +195,7 @@ const (
 func (m *Member) Bytes() int {
 	bytes := nameBytes * m.Batches.Len()
 	for _, x := range m.indexes {
-		bytes += slotBytes*x.slots + crowdBytes*len(x.crowds) + holderBytes*len(x.stored) + strayBytes*x.strays + watchBytes*x.watched
+		bytes += slotBytes*x.slots + crowdBytes*len(x.crowds) + holderBytes*len(x.accounts) + strayBytes*x.strays + watchBytes*x.watched
 	}
 	return bytes
 }

@@ -48,7 +48,7 @@ func (m *Member) strayPrice(s stray) float64 {
 	if m.indexes[s.epoch] == nil {
 		return 0
 	}
-	stored, lap := m.indexes[s.epoch].stored[s.holder][min(s.choice, rules.Keepers)], m.distance(s.ticket)+m.seats()*s.passes
+	stored, lap := m.indexes[s.epoch].account(s.holder).stored[min(s.choice, rules.Keepers)], m.distance(s.ticket)+m.seats()*s.passes
 	return math.Log1p(float64(stored))/2 + math.Log1p(float64(lap))
 }
 

@@ -168,8 +168,7 @@ func (m *Member) verified(h hearsay) []evidence.Report {
 func (m *Member) putOut(epoch uint64, s *slot, r evidence.Report) {
 	x := m.indexes[epoch]
 	x.remove(s)
-	x.charge(s, -1)
-	x.ledger.remove(s.holder, s.choice, rules.SumTerm(r))
+	x.refund(s, rules.SumTerm(r))
 }
 
 // verifySlots leaves none of some slots unverified.
