@@ -84,6 +84,7 @@ func TestRecoveryFromABadDisk(t *testing.T) {
 			before := n.current(victim).Epoch
 
 			n.each(n.Kill, victim)
+			n.must(emptyRing(data, n.Genesis().ID()))
 			n.must(tc.harm(data, backup))
 			n.each(n.Restart, victim)
 
@@ -111,10 +112,19 @@ func TestRecoveryFromABadDisk(t *testing.T) {
 	}
 }
 
+// emptyRing leaves all records in the files, and only there, so that harm to those is not undone.
+func emptyRing(data string, network [32]byte) error {
+	log, err := wal.Open(wal.OS(data), network)
+	if err != nil {
+		return err
+	}
+	_, err = log.Replay(func(uint64, int64, []byte) {})
+	return errors.Join(err, log.Close(), os.Remove(filepath.Join(data, wal.RingName)))
+}
+
 func editLogs(edit func([]byte) []byte) func(data, backup string) error {
 	return func(data, _ string) error {
 		paths, err := filepath.Glob(filepath.Join(data, "*.log"))
-		err = errors.Join(err, os.Remove(filepath.Join(data, wal.RingName))) // Or it would undo the harm.
 		for _, path := range paths {
 			log, readErr := os.ReadFile(path)
 			if err = errors.Join(err, readErr); len(log) > 0 {

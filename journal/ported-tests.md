@@ -82,7 +82,7 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `ambush.TestAFalseCertificateAmongTrueOnesListsNothingAndHidesNothing` | a false certificate at a slow peer | A new file of the same name replaced it by mistake. It is back, unchanged | read: yes |
 | `wire.FuzzFrame`, `route.TestWhenFramesLeave` | a frame has one encoding; lazy messages cause no frame | A header may now be short, so a frame has several. A whole message still has one, and both forms must read alike. Every frame now ends in a heartbeat | read: yes; nothing signs or hashes a frame |
 | the transcripts of `juror`, `prover` and `reporter` | what each role sends, and when | A proof that goes again is offered; a report slides through all dead fallbacks at once; a juror's fetches from mates are shown only in `hedge.txt` | read: yes, but that the other transcripts would no longer show a needless fetch from a mate |
-| `wal`'s tests that tear or damage a file, and `e2e.TestRecoveryFromABadDisk` | a tear is cut off, and damage is reported | The ring would now undo the harm, so their disks have none. The harm and the checks are the same. `ring_test.go` tears and damages the ring | |
+| `wal`'s tests that tear or damage a file, and `e2e.TestRecoveryFromABadDisk` | a tear is cut off, and damage is reported | The ring would now undo the harm, so their disks have none, and all records are in the files. So it is in `node.TestAFailedReadLosesNothingInSilence`. The harm and the checks are the same. `ring_test.go` tears and damages the ring | |
 | `wal.TestWhatReplayShowsAfterAFailedSyncIsDurable` | as named | It runs as before without a ring, and again with one | |
 | `e2e.TestOldEpochsAreDropped` | no file of an old epoch stays | It leaves out the ring. **Weaker:** that can hold a dropped epoch's bytes until it comes round to them | |
 | `reporter`'s transcript `failed-home.txt` | after three timeouts, a home's next report asked a fallback at once | Lateness set that off, so a home now counts as failed only once a fallback has given a receipt in its place. The same steps show a plain first try, and further steps the new rule. `TestHoldersMeetAtOneFallback` and the other scenes of failed homes are unchanged | |

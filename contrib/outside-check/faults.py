@@ -80,7 +80,7 @@ def old_disks(net, clients, dice):
 def damaged_logs(net, clients, dice):
     _, _, nodes = just_saved(clients)
     with net.killed(nodes):
-        for path in (path for n in nodes for path in net.data(n).glob("*.log")):
+        for path in (path for n in nodes for path in [*net.data(n).glob("*.log"), net.data(n) / "ring.v1"]):
             data = bytearray(path.read_bytes())
             for _ in range(5):
                 at = dice.randrange(len(data) + 1)

@@ -130,7 +130,7 @@ func rewriteLog(n *network, _, path string) error {
 		_, err = fresh.Append(epoch, m.Encode())
 		n.must(err)
 	})
-	return errors.Join(fresh.Sync(), os.Rename(filepath.Join(to, name), path))
+	return errors.Join(fresh.Sync(), fresh.Close(), os.Rename(filepath.Join(to, name), path))
 }
 
 func TestEachFormatIsWrittenAsItsGoldenFileHasIt(t *testing.T) {

@@ -50,6 +50,9 @@ type failingFile struct {
 	disk *failingReads
 }
 
+// RingBytes has a record go to its file at once, and be read from there.
+func (*failingReads) RingBytes() int { return 0 }
+
 func (d *failingReads) Open(name string) (wal.File, error) {
 	f, err := d.FS.Open(name)
 	return failingFile{f, d}, err

@@ -60,8 +60,9 @@ func (s *segment) replay(visit func(uint64, int64, []byte)) (damaged bool, err e
 		case nil:
 			visit(s.epoch, start+headerBytes, record)
 		case errTorn:
-			s.synced = start
-			err = errors.Join(s.file.Truncate(start), s.file.Sync())
+			s.written = min(s.written, start)
+			s.pending, s.synced = s.pending[:start-s.written], start
+			err = errors.Join(s.file.Truncate(s.written), s.file.Sync())
 		case errDamaged:
 			damaged = true
 			err = sc.findMarker(start + 1)
@@ -87,7 +88,7 @@ type scanner struct {
 
 func (sc *scanner) seek(at int64) {
 	sc.at = at
-	sc.in.Reset(io.NewSectionReader(salvage{sc.file}, at, sc.synced-at))
+	sc.in.Reset(io.NewSectionReader(salvage{sc.segment}, at, sc.synced-at))
 }
 
 func (sc *scanner) next() ([]byte, error) {
@@ -171,10 +172,10 @@ const (
 )
 
 // salvage reads a file in which a page that the disk will not give has bad bytes. They are not zeros, which might be cut off.
-type salvage struct{ File }
+type salvage struct{ io.ReaderAt }
 
 func (f salvage) ReadAt(into []byte, at int64) (n int, err error) {
-	if n, err = f.File.ReadAt(into, at); !errors.Is(err, syscall.EIO) {
+	if n, err = f.ReaderAt.ReadAt(into, at); !errors.Is(err, syscall.EIO) {
 		return n, err
 	}
 	for n = 0; n < len(into); {
@@ -190,7 +191,7 @@ func (f salvage) ReadAt(into []byte, at int64) (n int, err error) {
 
 func (f salvage) readPage(page []byte, at int64) error {
 	for range pageTries {
-		if _, err := f.File.ReadAt(page, at); !errors.Is(err, syscall.EIO) {
+		if _, err := f.ReaderAt.ReadAt(page, at); !errors.Is(err, syscall.EIO) {
 			return err
 		}
 	}

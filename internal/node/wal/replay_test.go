@@ -51,11 +51,11 @@ func TestWhatIsReplayedAfterAFailedStartIsDurable(t *testing.T) {
 // file is not cut back: the cut fails too, or the process dies first. The operator restarts the node, as the error says to.
 func TestWhatReplayShowsAfterAFailedSyncIsDurable(t *testing.T) {
 	plain, ringed := memfs.New(), memfs.New()
-	failASyncAndItsCut(t, plain, ringless{plain}, 1)
-	failASyncAndItsCut(t, ringed, ringed, 2)
+	failASyncAndItsCut(t, plain, ringless{plain})
+	failASyncAndItsCut(t, ringed, ringed)
 }
 
-func failASyncAndItsCut(t *testing.T, fs *memfs.FS, as wal.FS, writes int) {
+func failASyncAndItsCut(t *testing.T, fs *memfs.FS, as wal.FS) {
 	replay := func() (l *wal.Log, payloads []string) {
 		l, err := wal.Open(as, network)
 		must(t, err)
@@ -69,7 +69,9 @@ func failASyncAndItsCut(t *testing.T, fs *memfs.FS, as wal.FS, writes int) {
 
 	add(t, l, 1, "a batch")
 	fs.FailSyncs(memfs.Lost)
-	fs.FailOnce(writes+1, memfs.Lost) // the writes, the sync, and then the cut
+	if as.RingBytes() == 0 { // The ring is never cut.
+		fs.FailOnce(2, memfs.Lost) // the write, the sync, and then the cut
+	}
 	if l.Sync() == nil {
 		t.Fatal("the sync should fail")
 	}

@@ -2,8 +2,8 @@ package wal
 
 // This file is the ring, which makes a sync one write over space that is already there, however many files it covers.
 //
-// New bytes go to their files, but only as far as the kernel's cache. It is a copy of them in the ring that is synced.
-// The files are synced when the ring is full, and it then starts again. See journal/write-convoy.md.
+// New bytes are synced in the ring, and read from memory. When the ring is full they go to their files, and it starts again.
+// See journal/write-convoy.md.
 
 import (
 	"cmp"
@@ -31,6 +31,9 @@ const (
 	bytesAt  = lengthAt + 2
 )
 
+// longBytes is more than is worth writing twice.
+const longBytes = 128 << 10
+
 type ring struct {
 	file   File // nil until the first Sync
 	size   int
@@ -38,7 +41,7 @@ type ring struct {
 	buffer []byte
 }
 
-// wipe opens the ring, and fills it with zeros. A file that was cut at the start will now get other bytes where the ring had some.
+// wipe opens the ring, and fills it with zeros.
 func (r *ring) wipe(fs FS) (err error) {
 	if r.file, err = fs.Open(RingName); err != nil {
 		return err
@@ -56,28 +59,32 @@ func pages(size int) []byte {
 	return b[skip : skip+size]
 }
 
-// save makes the segments' batches durable, unless they are long or do not fit.
-func (r *ring) save(segments []*segment) (saved bool, err error) {
+// save makes batches durable, unless they are long or do not fit. Then it starts again, and the caller must settle every file.
+func (r *ring) save(batches []batch) (saved bool, err error) {
 	const room = sectorBytes - bytesAt
 	size := 0
-	for _, s := range segments {
-		size += (len(s.batch) + room - 1) / room * sectorBytes
+	for _, b := range batches {
+		size += (len(b.bytes) + room - 1) / room * sectorBytes
 	}
-	if size = (size + pageBytes - 1) / pageBytes * pageBytes; size > min(r.size-r.at, keptBufferBytes) {
+	if size = (size + pageBytes - 1) / pageBytes * pageBytes; size == 0 {
+		return true, nil
+	}
+	if size > min(r.size-r.at, longBytes) {
+		r.at = 0
 		return false, nil
 	}
 	if r.buffer == nil {
-		r.buffer = pages(min(r.size, keptBufferBytes))
+		r.buffer = pages(min(r.size, longBytes))
 	}
 	rest := r.buffer[:size]
 	clear(rest)
-	for _, s := range segments {
-		for at := 0; at < len(s.batch); at, rest = at+room, rest[sectorBytes:] {
+	for _, b := range batches {
+		for at := 0; at < len(b.bytes); at, rest = at+room, rest[sectorBytes:] {
 			sector := rest[:sectorBytes]
-			copy(sector[markerAt:], s.marker)
-			binary.BigEndian.PutUint64(sector[syncedAt:], uint64(s.synced))
-			binary.BigEndian.PutUint64(sector[offsetAt:], uint64(s.synced)+uint64(at))
-			binary.BigEndian.PutUint16(sector[lengthAt:], uint16(copy(sector[bytesAt:], s.batch[at:])))
+			copy(sector[markerAt:], b.marker)
+			binary.BigEndian.PutUint64(sector[syncedAt:], uint64(b.synced))
+			binary.BigEndian.PutUint64(sector[offsetAt:], uint64(b.synced)+uint64(at))
+			binary.BigEndian.PutUint16(sector[lengthAt:], uint16(copy(sector[bytesAt:], b.bytes[at:])))
 			binary.BigEndian.PutUint32(sector, crc32.Checksum(sector[markerAt:], castagnoli))
 		}
 	}
@@ -102,6 +109,9 @@ func readRing(fs FS) (pieces []piece, damaged bool, err error) {
 		return nil, false, err
 	}
 	defer file.Close()
+	if err := errors.Join(file.Sync(), file.Evict()); err != nil { // As for a segment's file.
+		return nil, false, err
+	}
 	all := make([]byte, fs.RingBytes())
 	if _, err := (salvage{file}).ReadAt(all, 0); err != nil && err != io.EOF {
 		return nil, false, err
@@ -121,7 +131,7 @@ func readRing(fs FS) (pieces []piece, damaged bool, err error) {
 	return pieces, damaged, nil
 }
 
-// restore writes the ring's bytes into their files, which a power cut may have left without them.
+// restore gives the segments their bytes from the ring. No file grows, so a full disk does not stop a start.
 func (l *Log) restore() error {
 	pieces, damaged, err := readRing(l.fs)
 	for _, s := range l.segments {
@@ -132,15 +142,26 @@ func (l *Log) restore() error {
 			if damaged = damaged || p.synced > s.synced; p.offset > s.synced && !damaged {
 				continue // Its write was torn.
 			}
-			if _, err := s.file.WriteAt(p.bytes, p.offset); errors.Is(err, syscall.EIO) { // A bad page must not stop a start.
+			if err := s.place(p); errors.Is(err, syscall.EIO) { // Nor does a bad page.
 				damaged = true
-				continue
 			} else if err != nil {
 				return err
 			}
-			s.synced = max(s.synced, p.offset+int64(len(p.bytes)))
 		}
 	}
 	l.damaged = damaged
+	return err
+}
+
+// place writes what lies within the file too, as a power cut may have left a hole there.
+func (s *segment) place(p piece) (err error) {
+	within := min(max(0, s.written-p.offset), int64(len(p.bytes)))
+	if within > 0 {
+		_, err = s.file.WriteAt(p.bytes[:within], p.offset)
+	}
+	if beyond := p.bytes[within:]; len(beyond) > 0 && p.offset+within >= s.synced {
+		s.pending = append(append(s.pending, make([]byte, p.offset+within-s.synced)...), beyond...)
+		s.synced = s.size()
+	}
 	return err
 }

@@ -32,9 +32,10 @@ func onlyInTheRing(t *testing.T) (fs *memfs.FS, ring wal.File, records []record)
 			must(t, l.Sync())
 		}
 	}
-	if fs.Crash(nil); fs.Size() != fs.RingBytes() {
-		t.Fatal("the file was synced too")
+	if fs.Size() != fs.RingBytes() { // Unsynced, those bytes could cost all of the file.
+		t.Fatal("the file was written too")
 	}
+	fs.Crash(nil)
 	ring, err := fs.Open(wal.RingName)
 	must(t, err)
 	return fs, ring, records

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -35,10 +34,9 @@ type segment struct {
 	// as a record; and it is kept in the file's name, out of damage's way.
 	marker  string
 	file    File          // nil until the first Sync
-	synced  int64         // bytes that file has, and that are durable
-	cached  bool          // some of those are durable only in the ring
-	pending []byte        // the bytes after them
-	batch   []byte        // the part of pending that a Sync is writing
+	written int64         // bytes durable in file
+	pending []byte        // the bytes after those
+	synced  int64         // bytes durable there or in the ring
 	summed  [24 + 32]byte // room for headerSum
 }
 
@@ -71,7 +69,7 @@ func parseName(name string) (*segment, error) {
 
 func (s *segment) name() string { return fmt.Sprintf("%020d-%s.v%d.log", s.epoch, s.marker, format) }
 
-func (s *segment) size() int64 { return s.synced + int64(len(s.pending)) }
+func (s *segment) size() int64 { return s.written + int64(len(s.pending)) }
 
 // append buffers a record and returns the offset of its payload.
 func (s *segment) append(payload []byte) int64 {
@@ -82,46 +80,6 @@ func (s *segment) append(payload []byte) int64 {
 	s.pending = binary.BigEndian.AppendUint32(s.pending, s.headerSum(at, length, sum))
 	s.pending = append(s.pending, payload...)
 	return at + headerBytes
-}
-
-// write gives the batch to the kernel. It needs no lock: nobody reads the file beyond synced.
-func (s *segment) write(fs FS) (err error) {
-	if len(s.batch) == 0 {
-		return nil
-	}
-	if s.file == nil {
-		if s.file, err = fs.Open(s.name()); err != nil {
-			return err
-		}
-		if err := fs.SyncDir(); err != nil {
-			return err
-		}
-	}
-	s.cached = true
-	_, err = s.file.WriteAt(s.batch, s.synced)
-	return err
-}
-
-// settle syncs the file, so that it needs nothing from the ring.
-func (s *segment) settle() error {
-	if !s.cached {
-		return nil
-	}
-	s.cached = false
-	return s.file.Sync()
-}
-
-// keptBufferBytes is the largest buffer that is used again after a sync.
-const keptBufferBytes = 128 << 10
-
-// advance notes that the batch is durable.
-func (s *segment) advance() {
-	rest := s.pending[len(s.batch):]
-	if s.synced, s.batch = s.synced+int64(len(s.batch)), nil; cap(s.pending) <= keptBufferBytes {
-		s.pending = s.pending[:copy(s.pending, rest)]
-	} else {
-		s.pending = bytes.Clone(rest)
-	}
 }
 
 // parseHeader checks the header that was found at offset at.
@@ -144,19 +102,27 @@ func (s *segment) headerSum(at int64, length, sum uint32) uint32 {
 	return crc32.Checksum(b[:], castagnoli)
 }
 
+// ReadAt is read, for a scanner.
+func (s *segment) ReadAt(into []byte, offset int64) (int, error) {
+	if err := s.read(offset, into); err != nil {
+		return 0, err
+	}
+	return len(into), nil
+}
+
 // read fills into from the file, the buffer or both.
 func (s *segment) read(offset int64, into []byte) error {
 	if offset < 0 || offset > s.size()-int64(len(into)) {
 		return fmt.Errorf("%d bytes at %d are outside its %d", len(into), offset, s.size())
 	}
-	if n := min(int64(len(into)), s.synced-offset); n > 0 {
+	if n := min(int64(len(into)), s.written-offset); n > 0 {
 		if _, err := s.file.ReadAt(into[:n], offset); err != nil {
 			return err
 		}
 		offset, into = offset+n, into[n:]
 	}
 	if len(into) > 0 {
-		copy(into, s.pending[offset-s.synced:])
+		copy(into, s.pending[offset-s.written:])
 	}
 	return nil
 }
