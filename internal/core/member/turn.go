@@ -143,11 +143,8 @@ func (m *Member) distance(t evidence.Ticket) int {
 // spareWait lasts until the first member's batch should have come. The others then step in one by one,
 // so that few batch the same report however long batches take to arrive.
 func (m *Member) spareWait(now role.Moment, rank int, urgent bool) role.Wait {
-	const seatsPerHop = 3 // About one of those has the report.
-	hop := params.Tick + now.RoundTrip/2
-	if now.Pressed { // Heartbeats pass every queue, so their round trip does not show it.
-		hop = params.LateMessage + now.RoundTrip/2
-	}
+	const seatsPerHop = 3                                                                    // About one of those has the report.
+	hop := params.Tick + now.RoundTrip/2 + now.Slow(params.LateMessage) - params.LateMessage // Heartbeats pass every queue, so their round trip does not show those.
 	wait := 2*hop + time.Duration(rank-1)*hop/seatsPerHop
 	first := (m.seat.Router.Place.Seat + m.seats() - rank) % m.seats()
 	if !urgent && m.heard(m.seat.Rules.Layout.At(m.seat.Committee(), first)) {
@@ -219,7 +216,10 @@ func (m *Member) hurries(now role.Moment) bool {
 	for a, due := m.urgent.Pop(now); due; a, due = m.urgent.Pop(now) {
 		wanted = wanted || a.needsBatch() || a.slot.is(asked) && !a.isSpare()
 	}
-	return wanted && m.haste.Take(now.Mono)
+	if wanted = wanted && m.haste.Take(now.Mono); wanted && now.Tempo > 1 {
+		m.haste.Spend(now.Mono, now.Tempo*now.Tempo-1)
+	}
+	return wanted
 }
 
 // AwaitsBatches says whether the next tick would gain by having all that mates have sent.
