@@ -23,6 +23,9 @@ func (*Follower) Claim(clock.Time, evidence.Item, time.Duration) (epoch uint64, 
 	return 0, nil
 }
 
+// TickGoesFirst is false: it takes no mail.
+func (*Follower) TickGoesFirst(clock.Time) bool { return false }
+
 // HasRoom is always so, since nothing is kept.
 func (*Follower) HasRoom(clock.Time, []evidence.Item) bool { return true }
 

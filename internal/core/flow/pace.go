@@ -88,7 +88,7 @@ func (p *Pacer) Set(s Signs) {
 // afford returns the word: a rate that moves slowly towards a strain of one, and a brake on it that acts at once.
 // Each step is a part of the mean holder's gap, so a rate that holds hardly anyone back falls, and rises, quickly.
 func (p *Pacer) afford(s Signs) float64 {
-	const step, easy, nearPeak = 0.1, 0.4, 0.8
+	const step, easy, nearPeak = 0.1, 0.9, 0.8
 	strain := min(s.Strain, 2)
 	gap := max(p.gap, math.Sqrt(p.gap/max(p.Pace.PerSecond(), p.peak))) // A rate far above the pace has not been tried.
 	gap = max(gap+step*(strain-1)/p.peak, gap/math.Sqrt2, 1.0/params.TopPace)

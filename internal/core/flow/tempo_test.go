@@ -15,8 +15,8 @@ func TestTheSlowdownKeepsTicksShortAndComesBack(t *testing.T) {
 	tick := func(fullBudgetTakes time.Duration) (slowdown float64, took time.Duration) {
 		s.Tick(now)
 		slowdown = s.Slowdown()
-		took = fullBudgetTakes * s.Work() / params.TickWork
-		s.Spend(s.Work())
+		took = fullBudgetTakes * s.Work / params.TickWork
+		s.Spend(s.Work)
 		now += max(params.Tick, took)
 		return slowdown, took
 	}

@@ -20,7 +20,7 @@ const (
 	// MaxStretch is how many times slower the clock of progress runs meanwhile.
 	MaxStretch = 4
 	// A peer needs a tempo of as many times LateStep as its ticks are late. Over PressedTempo it also puts off what can wait.
-	LateStep     = 8 * time.Millisecond
+	LateStep     = 5 * time.Millisecond
 	PressedTempo = 2
 	// TempoEase is how far the tempo comes back in a turn: all the way in 15 s.
 	TempoEase = 0.1

@@ -89,3 +89,25 @@ func TestACrowdedPeerDozesAndSyncsItsMailWithinTheGap(t *testing.T) {
 		t.Errorf("it synced %d times in two gaps", syncs)
 	}
 }
+
+func TestOnlyAStarvedPeersOverdueTickGoesBeforeMoreMail(t *testing.T) {
+	for _, late := range []time.Duration{0, 2 * params.Tick} {
+		c := newCluster(seven)
+		check(t, c.until(c.nodes, c.fresh))
+		n := c.nodes[0]
+		for tick := range 20 {
+			effects := n.Tick(c.now(n))
+			c.perform(n, effects)
+			c.wall = c.wall.Add(params.Tick + effects.Rest + late + time.Millisecond)
+			for i := range peer.MailPerTurn {
+				if n.TickGoesFirst(c.now(n)) {
+					t.Fatalf("%v late, it takes only %d reports between two ticks", late, i)
+				}
+				check(t, c.observe(n, rulestest.Item(tick*peer.MailPerTurn+i)))
+			}
+		}
+		if first := n.TickGoesFirst(c.now(n)); first != (late > 0) {
+			t.Errorf("%v late, the tick goes first: %v", late, first)
+		}
+	}
+}

@@ -70,7 +70,7 @@ func (p *Peer) keepPace() {
 	c.all = p.links.Load(p.now.Mono, p.neighbours())
 	signs := flow.Signs{
 		Most: c.all.Most, Few: c.all.Few, CutOff: !p.now.Connected,
-		Strain:  max(c.all.Strain, over(p.disk.Syncing(p.now.Mono), params.LateSync), over(p.metronome.Late(), params.LateTick)),
+		Strain:  max(c.all.Strain, over(p.disk.Syncing(p.now.Mono), params.LateSync), over(p.metronome.Late, params.LateTick)),
 		Starved: p.metronome.Starved(),
 		Carried: float64(own) / copies, Loud: float64(loud*max(sizes.Paths, t.rules.Layout.Paths())) / copies,
 		Planned: float64(sizes.PlannedMail) * t.rules.Rate(),
@@ -78,10 +78,10 @@ func (p *Peer) keepPace() {
 	if t.seated() {
 		p.addRolesSigns(t, &signs)
 	}
-	p.metronome.Set(c.all.Tempo, signs.Strain > 1, signs.CutOff || c.Holds(signs.Few))
+	p.links.Tempo = p.metronome.Set(c.all.Tempo, signs.Strain > 1, signs.CutOff || c.Holds(signs.Few))
 	signs.Pressed = p.metronome.Pressed()
 	c.Set(signs)
-	p.links.Word, p.links.Tempo, c.setAt = c.Word, p.metronome.Word(), p.now.Mono
+	p.links.Word, c.setAt = c.Word, p.now.Mono
 	clear(c.intake)
 }
 

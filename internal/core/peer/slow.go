@@ -14,7 +14,7 @@ func (p *Peer) serve() {
 	catchingUp := updates > params.FetchWindow && (p.stale() || p.fallsBehind())
 	behind := false
 	if slow || catchingUp {
-		p.inbox.ServeOnly(wire.Update, now, max(params.LeastUpdateWork, p.metronome.Work()), p.handle)
+		p.inbox.ServeOnly(wire.Update, now, max(params.LeastUpdateWork, p.metronome.Work), p.handle)
 		p.inbox.ServeOnly(wire.Announce, now, params.LeastGossipWork, p.handle)
 		p.inbox.ServeOnly(wire.Proposal, now, params.PairingWork, p.handle) // All may be behind, and need heads.
 		behind = p.inbox.Waiting(wire.Update) > 0 || slow && p.now.Connected && (p.feed.Standing.Gaps || p.fallsBehind())
@@ -22,10 +22,10 @@ func (p *Peer) serve() {
 	// If one more tick will take the rest, more must be on their way by then.
 	p.feed.Updates.Backlog = catchingUp && 2*p.inbox.Waiting(wire.Update) > updates
 	if behind && now < p.servedAt+params.Lag { // Liars can keep the queue full.
-		p.metronome.Spend(p.metronome.Work())
+		p.metronome.Spend(p.metronome.Work)
 		return
 	}
 	p.inbox.Hold(wire.Batch, p.disk.Behind())
-	p.metronome.Spend(p.inbox.Serve(now, p.metronome.Work(), p.handle))
+	p.metronome.Spend(p.inbox.Serve(now, p.metronome.Work, p.handle))
 	p.servedAt = now
 }

@@ -18,7 +18,7 @@ import (
 // Beyond that some may never go, and an item counts only if several holders send it. So all holders then keep one order:
 // the newest epoch first, and in each the items by their lots. Whatever share of its mail a holder gets out, the others send that share too.
 func (r *Reporter) sendFirstTries() {
-	byLots, room := false, 2*params.TickReports/r.usualPaths()
+	byLots, room := false, int(max(1, r.now.Tempo))*2*params.TickReports/r.usualPaths()
 	try := func(a *attempt) {
 		if r.try(a) {
 			r.tries.Spend(r.now.Mono, 1)
@@ -38,7 +38,7 @@ func (r *Reporter) sendFirstTries() {
 		}
 	}
 	for _, b := range slices.Backward(r.books) {
-		for b.surplus.Len() > 0 && r.now.Open(b.epoch) && (!r.now.Tight || b.epoch >= r.now.Epoch) && room > 0 && r.mayTry() {
+		for b.surplus.Len() > 0 && r.now.Open(b.epoch) && (!r.now.Tight || b.epoch+1 >= r.now.Epoch) && room > 0 && r.mayTry() {
 			try(b.surplus.Pop())
 		}
 	}

@@ -67,6 +67,9 @@ type Mark uint64
 // Disk keeps track of which records are safe. After one failed sync no more become
 // so, since that sync may have lost anything.
 type Disk struct {
+	// Sparing has Want cause no sync.
+	Sparing bool
+
 	log                        Log
 	appended, syncing, durable Mark
 	busy, awaited, wanted      bool
@@ -174,7 +177,7 @@ func (d *Disk) StartSync(now time.Duration) bool {
 	if d.busy || d.err != nil {
 		return false
 	}
-	hurried := d.awaited || d.Behind() || d.wanted && d.syncs.Tokens(now) > 0
+	hurried := d.awaited || d.Behind() || d.wanted && !d.Sparing && d.syncs.Tokens(now) > 0
 	if d.appended == d.durable || now < d.nextSync && !hurried {
 		return false
 	}

@@ -113,9 +113,6 @@ func (n *node) Deliver(mail []history.Item) (client.Results, error) {
 	if err != nil {
 		return client.Results{}, err
 	}
-	if err := c.spend(times(len(mail), priceObservation)); err != nil {
-		return client.Results{}, err
-	}
 	results, held := make([]client.Result, len(mail)), false
 	sightings, source := make([]evidence.Report, len(mail)), evidence.Source{Key: w.founded.Source, TicketSecret: w.founded.TicketSecret}
 	for i, m := range mail {
@@ -124,8 +121,10 @@ func (n *node) Deliver(mail []history.Item) (client.Results, error) {
 		}
 	}
 	for i, s := range sightings {
-		if i%observationsPerTurn == 0 {
-			c.expect(sightings[i:min(i+observationsPerTurn, len(mail))])
+		if i%peer.MailPerTurn == 0 {
+			if err := c.beginTurn(sightings[i:min(i+peer.MailPerTurn, len(mail))]); err != nil {
+				return client.Results{}, err
+			}
 		}
 		results[i].ReportEpoch, err = c.machine.Observe(c.now(), s.Item, s.Evidence)
 		if errors.Is(err, peer.ErrHeld) {
@@ -148,15 +147,20 @@ func (n *node) Deliver(mail []history.Item) (client.Results, error) {
 	return client.Results{Standing: c.standing(), Results: results}, nil
 }
 
-// observationsPerTurn is how many stamps package api checks together.
-const observationsPerTurn = 64
-
 func isClaim(r evidence.Report) bool { return r.Item.Scheme() != evidence.Stamp }
 
-func (c call) expect(sightings []evidence.Report) {
-	if stamps := slices.DeleteFunc(slices.Clone(sightings), isClaim); len(stamps) > 1 {
+// beginTurn waits as package api does. A turn has the peer to itself.
+func (c call) beginTurn(sightings []evidence.Report) error {
+	if err := c.await(func() bool { return !c.inTurn && !c.machine.TickGoesFirst(c.now()) }); err != nil {
+		return err
+	}
+	c.inTurn = true
+	err := c.spend(times(len(sightings), priceObservation))
+	c.inTurn = false
+	if stamps := slices.DeleteFunc(slices.Clone(sightings), isClaim); err == nil && len(stamps) > 1 {
 		c.machine.Expect(c.now(), stamps)
 	}
+	return err
 }
 
 func (c call) awaitDurable() error {

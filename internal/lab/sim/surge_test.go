@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
@@ -72,9 +71,6 @@ func TestSlowCoresGoOnListingAtFiveTimesTheirCapacity(t *testing.T) {
 		t.Skip("it takes half a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "L130", `only \d+ listings in the surge`) {
-		return
-	}
 	const capacity = 40.0
 	o := surge{hops: 1, lie: trace.Throttle, rate: 5 * capacity, cpu: 0.25}.play(t)
 	best := capacity * honestPeers / (campaignHolders + otherMail)
@@ -87,9 +83,6 @@ func TestFullMachinesRecoverFromACut(t *testing.T) {
 		t.Skip("it takes a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "L130", `violations: \{Listed:[1-9]`) {
-		return
-	}
 	const nodes, cutOff = 84, 24
 	hs := newHardship(t, "siege", workload.Options{
 		Nodes: nodes, Epoch: 20 * time.Second, Epochs: 3,
