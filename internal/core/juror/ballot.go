@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -52,10 +53,12 @@ func (j *Juror) ask(now role.Moment, b *ballot, up func(rank int) bool) {
 	if len(b.votes) > b.counted || now.Headless {
 		b.counted, b.countedAt = len(b.votes), now.Mono
 	}
-	if rest := len(j.jury.Jurors) - len(b.asked); rest > 0 && (j.fallsShort(now, b) || !j.jury.NarrowCarries(up)) {
+	if rest := len(j.jury.Jurors) - len(b.asked); rest > 0 && j.needsAll(now, b, up) {
 		b.asked = append(b.asked, make([]bool, rest)...)
 	}
-	j.link(len(b.asked))
+	if len(b.asked) > j.reach {
+		j.linked, j.reach, j.out.Relink = true, len(b.asked), true
+	}
 	var to []roster.ID
 	for rank, asked := range b.asked {
 		if b.asked[rank] = b.votes[rank] != nil || up(rank); b.asked[rank] && !asked {
@@ -67,10 +70,14 @@ func (j *Juror) ask(now role.Moment, b *ballot, up func(rank int) bool) {
 	}
 }
 
-// fallsShort says that a ballot's votes have stopped coming. While they are only slow, the rest of the jury would be no help: it would have to
-// fetch every proof. Liars seldom leave a narrow part many votes short, so the more are missing, the longer they are awaited.
-func (j *Juror) fallsShort(now role.Moment, b *ballot) bool {
-	quorum := j.jury.NarrowQuorum()
+// needsAll says whether the narrow part will not do for a ballot: it has lately fallen short, or its links are gone, or its votes have stopped coming.
+// While they are only slow the rest would be no help, having every proof to fetch. Liars seldom leave it many votes short,
+// so the more are missing, the longer they are awaited.
+func (j *Juror) needsAll(now role.Moment, b *ballot, up func(rank int) bool) bool {
+	quorum, hadTimeToLink := j.jury.NarrowQuorum(), j.worked >= now.Stretch(params.Heartbeat)
+	if quorum == 0 || now.Wall.Before(j.wideUntil) && !now.Pressed || hadTimeToLink && !j.jury.NarrowCarries(up) {
+		return true
+	}
 	wait := ballotTime(now, b.class, len(b.points)) * time.Duration(quorum+4*(quorum-b.counted)) / time.Duration(quorum)
 	return now.Mono-b.countedAt >= min(max(wait, j.gathering(now, b.class)), life(now)/2)
 }

@@ -18,16 +18,9 @@ import (
 type turns struct {
 	lead int
 	// proposers has the rank from which each proposal came first, by digest: an update does not say.
-	proposers lately[[32]byte, sighting]
-	// ballotTook is how long the lead's last listings took from their proposal, up to a limit: a lying lead can draw that out.
-	ballotTook time.Duration
+	proposers lately[[32]byte, int]
 	// beatAt is when the lead last proposed plain listings.
 	beatAt time.Duration
-}
-
-type sighting struct {
-	rank int
-	at   time.Duration
 }
 
 // waiting is how long something has waited to be proposed.
@@ -82,21 +75,20 @@ func ballotTime(now role.Moment, of class, entries int) time.Duration {
 
 // due returns when this juror should propose a case.
 func (j *Juror) due(now role.Moment, w *waiting) time.Duration {
-	since, wait := w.since, j.gathering(now, w.class)
+	wait, step := j.gathering(now, w.class), trip(now)
+	at := w.since + wait
 	switch {
-	case j.rank != j.lead && w.class != listing:
-		wait = now.Stretch(wait+params.Grace) + j.behind(j.rank, 3*trip(now))
-	case j.rank != j.lead:
-		if j.beatAt > since { // The lead is at work, and may have got the proof a beat later.
-			wait *= 2
-		}
-		wait += now.Stretch(params.Grace) + j.behind(j.rank, trip(now))
-	case w.class.mayBeJunk():
-		wait = now.Stretch(wait)
-	case w.class == listing: // So after a lull it waits only a gap, for the other members' proofs.
-		since = min(since, j.beatAt)
+	case w.class == listing: // After a lull it waits only a gap, for the other members' proofs.
+		at = max(w.since+params.Gap, min(at, j.beatAt+wait))
+	case w.class != recount || j.rank != j.lead:
+		at, step = w.since+now.Stretch(wait), 3*step
 	}
-	return max(w.since+params.Gap, since+wait, w.heldUntil)
+	if j.rank != j.lead {
+		if at += now.Stretch(params.Grace) + j.behind(j.rank, step); j.beatAt > w.since { // The lead is at work, and may have got the proof later.
+			at += wait/2 + trip(now)
+		}
+	}
+	return max(at, w.heldUntil)
 }
 
 // pulseDue returns when this juror should propose a pulse.
@@ -131,7 +123,7 @@ func (j *Juror) cover(now role.Moment, h *hearing) {
 	}
 	named := j.casesOf(h)
 	if h.rank == j.lead && len(named) > 0 { // Only the lead is left more for being slow, or liars in turn would be.
-		behind, j.beatAt = behind+j.ballotTook, max(j.beatAt, h.began)
+		behind, j.beatAt = behind+j.gathering(now, listing), max(j.beatAt, h.began)
 	}
 	for _, c := range named {
 		hold(&c.waiting, ballotTime(now, c.class, len(named)))
