@@ -25,7 +25,7 @@ type pulse struct{ until, silentAt, heardAt time.Duration }
 // show that the next is at work. So if that one is not, the stand-by begins while the last still covers for it.
 func (ps *pulses) take(a arrival, end time.Time) {
 	version := a.update.Version
-	if a.juries == 0 || a.update.IsHead() || ps.benches[version] == nil && !a.update.IsPulse() {
+	if a.juries == 0 || a.update.IsHead() || ps.benches[version] == nil && !a.update.HasPulse() {
 		return
 	}
 	if ps.benches[version] == nil {
@@ -33,7 +33,7 @@ func (ps *pulses) take(a arrival, end time.Time) {
 	}
 	bench, freshUntil := ps.benches[version], a.made+params.Fresh
 	own := &bench[a.update.Jury]
-	if own.heardAt = a.came; !a.update.IsPulse() {
+	if own.heardAt = a.came; !a.update.HasPulse() {
 		return
 	}
 	own.until = max(own.until, freshUntil)

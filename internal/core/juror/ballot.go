@@ -29,6 +29,9 @@ type ballot struct {
 	// Once the votes have failed together, suspects has the groups of ranks that are yet to be checked, and sound the votes that have held.
 	suspects [][]int
 	sound    map[int][]byte
+	// update is set once it is certified. loaded says that another ballot has its entries too.
+	update *rules.VerifiedUpdate
+	loaded bool
 }
 
 // TakeVote takes a juror's vote. It is not checked until there is a majority, and then all at once.
@@ -82,9 +85,9 @@ func (j *Juror) needsAll(now role.Moment, b *ballot, up func(rank int) bool) boo
 	return now.Mono-b.countedAt >= min(max(wait, j.gathering(now, b.class)), life(now)/2)
 }
 
-// count makes an update of a ballot that has a majority of true votes, and says whether it is over.
-func (j *Juror) count(b *ballot, checks *int) (over bool) {
-	for len(b.suspects) > 0 || j.carries(b.votes) {
+// count makes an update of a ballot that has a majority of true votes, and says whether it has one.
+func (j *Juror) count(b *ballot, checks *int) bool {
+	for b.update == nil && (len(b.suspects) > 0 || j.carries(b.votes)) {
 		votes := b.sound
 		switch {
 		case j.carries(votes): // Or liars could prolong the search, with a false vote in each tick.
@@ -99,17 +102,14 @@ func (j *Juror) count(b *ballot, checks *int) (over bool) {
 		}
 		certificate, _ := j.seat.Rules.Certify(j.jury, votes)
 		if u, err := j.seat.Rules.VerifyUpdate(j.jury, rules.Update{Proposal: b.Proposal, Certificate: certificate}); err == nil {
-			j.out.Certified = append(j.out.Certified, u)
-			j.most[b.class] = min(rules.MaxEntries, max(j.most[b.class], 2*len(b.Entries)))
-			return true
+			b.update, j.most[b.class] = &u, min(rules.MaxEntries, max(j.most[b.class], 2*len(b.Entries)))
+		} else if unchecked := slices.DeleteFunc(slices.Sorted(maps.Keys(votes)), func(rank int) bool { return b.sound[rank] != nil }); len(unchecked) > 0 {
+			b.suspects = append(b.suspects, unchecked)
+		} else {
+			break
 		}
-		unchecked := slices.DeleteFunc(slices.Sorted(maps.Keys(votes)), func(rank int) bool { return b.sound[rank] != nil })
-		if len(unchecked) == 0 {
-			return true
-		}
-		b.suspects = append(b.suspects, unchecked)
 	}
-	return false
+	return b.update != nil
 }
 
 // checkSuspects takes one step of the search for false votes, which goes by halving.

@@ -103,7 +103,11 @@ func (s *stage) Tick() (lines []string) {
 			}
 		case wire.Proposal:
 			s.own = rulestest.Must(rules.ReadProposal(m.Period, m.Body))
-			sent.Add(fmt.Sprintf("proposal of %s; to ranks", describe(s.own.Entries)), rank)
+			what := describe(s.own.Entries)
+			if s.own.Pulse {
+				what += ", and a pulse"
+			}
+			sent.Add(fmt.Sprintf("proposal of %s; to ranks", what), rank)
 		case wire.Vote:
 			i := slices.IndexFunc(s.heard, func(p rules.Proposal) bool { return bytes.Equal(m.Body, vote(s.Seat.Self, p)) })
 			sent.Add(fmt.Sprintf("vote for %s; to rank", describe(s.heard[i].Entries)), rank)
@@ -147,10 +151,10 @@ func (s *stage) requests(p rules.Proof) bool {
 	return len(s.j.TakeOffer(s.Now, m, rulestest.Must(network.ReadOffer(m)))) > 0
 }
 
-// proposal ITEMS comes from rank from=N, with the time now or dated=DURATION from now.
+// proposal ITEMS comes from rank from=N, with the time now or dated=DURATION from now. The word "pulse" makes it one too.
 func (s *stage) proposal(c *transcript.Command) {
 	p := network.Proposal(s.Now.Wall.Add(c.Duration("dated", 0)), s.Entries(c)...)
-	p.Period = jury.Period
+	p.Period, p.Pulse = jury.Period, c.Word("2") == "pulse"
 	s.heard = append(s.heard, p)
 	s.j.TakeProposal(s.Now, from(c), p, false)
 }

@@ -122,8 +122,11 @@ func (j *Juror) cover(now role.Moment, h *hearing) {
 		hold(&j.idle, trip(now))
 	}
 	named := j.casesOf(h)
-	if h.rank == j.lead && len(named) > 0 { // Only the lead is left more for being slow, or liars in turn would be.
-		behind, j.beatAt = behind+j.gathering(now, listing), max(j.beatAt, h.began)
+	if h.rank == j.lead && len(named) > 0 { // Only the lead is left until its next beat too, or liars in turn would be.
+		if named[0].class == listing {
+			j.beatAt = max(j.beatAt, h.began)
+		}
+		behind += max(0, j.beatAt+j.gathering(now, listing)-now.Mono)
 	}
 	for _, c := range named {
 		hold(&c.waiting, ballotTime(now, c.class, len(named)))
