@@ -14,6 +14,7 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 // These tests set up hardships that the built-in workloads meet only by luck,
@@ -21,11 +22,12 @@ import (
 
 // hardship is a trace that a test can add to.
 type hardship struct {
-	header  trace.Header
-	lines   []trace.Line
-	pursue  func(history.Report) bool
-	revisit bool
-	seed    uint64 // 1 if unset
+	header   trace.Header
+	lines    []trace.Line
+	pursue   func(history.Report) bool
+	revisit  bool
+	overhear func(at time.Duration, from, to roster.ID, frame []byte)
+	seed     uint64 // 1 if unset
 }
 
 func newHardship(t *testing.T, name string, o workload.Options) *hardship {
