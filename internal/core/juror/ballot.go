@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -40,6 +39,9 @@ func (j *Juror) TakeVote(from roster.ID, body []byte) {
 	if !sits || len(body) != ballotNameBytes+sig.VoteSize {
 		return
 	}
+	if rank < len(j.votedAt) && string(j.lastPulse[:ballotNameBytes]) != string(body[:ballotNameBytes]) {
+		j.votedAt[rank] = j.tickedAt
+	}
 	for _, b := range j.ballots {
 		if string(b.digest[:ballotNameBytes]) == string(body[:ballotNameBytes]) && rank < len(b.asked) && b.votes[rank] == nil {
 			b.votes[rank] = body[ballotNameBytes:]
@@ -56,11 +58,14 @@ func (j *Juror) ask(now role.Moment, b *ballot, up func(rank int) bool) {
 	if len(b.votes) > b.counted || now.Headless {
 		b.counted, b.countedAt = len(b.votes), now.Mono
 	}
-	if rest := len(j.jury.Jurors) - len(b.asked); rest > 0 && j.needsAll(now, b, up) {
+	reach := len(j.jury.Jurors)
+	if rest := reach - len(b.asked); rest > 0 && j.needsAll(now, b, up) {
 		b.asked = append(b.asked, make([]bool, rest)...)
+	} else if now.Mono-b.began < ballotTime(now, b.class, len(b.points)) || j.rank != j.lead { // From then on the lead's links come up while it waits.
+		reach = len(b.asked)
 	}
-	if len(b.asked) > j.reach {
-		j.linked, j.reach, j.out.Relink = true, len(b.asked), true
+	if reach > j.reach {
+		j.linked, j.reach, j.out.Relink = true, reach, true
 	}
 	var to []roster.ID
 	for rank, asked := range b.asked {
@@ -71,18 +76,6 @@ func (j *Juror) ask(now role.Moment, b *ballot, up func(rank int) bool) {
 	if len(to) > 0 {
 		j.send(wire.Message{Kind: wire.Proposal, Period: b.Period, Body: b.Pack(), Loud: b.class.mayBeJunk()}.ForEach(to)...)
 	}
-}
-
-// needsAll says whether the narrow part will not do for a ballot: it has lately fallen short, or its links are gone, or its votes have stopped coming.
-// While they are only slow the rest would be no help, having every proof to fetch. Liars seldom leave it many votes short,
-// so the more are missing, the longer they are awaited.
-func (j *Juror) needsAll(now role.Moment, b *ballot, up func(rank int) bool) bool {
-	quorum, hadTimeToLink := j.jury.NarrowQuorum(), j.worked >= now.Stretch(params.Heartbeat)
-	if quorum == 0 || now.Wall.Before(j.wideUntil) && !now.Pressed || hadTimeToLink && !j.jury.NarrowCarries(up) {
-		return true
-	}
-	wait := ballotTime(now, b.class, len(b.points)) * time.Duration(quorum+4*(quorum-b.counted)) / time.Duration(quorum)
-	return now.Mono-b.countedAt >= min(max(wait, j.gathering(now, b.class)), life(now)/2)
 }
 
 // count makes an update of a ballot that has a majority of true votes, and says whether it has one.
