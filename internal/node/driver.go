@@ -41,6 +41,7 @@ type surroundings struct {
 	keepRoster  func(*roster.Roster) // for each new version
 	saveRosters func() error         // the part of that which a client must wait for
 	allowed     *allow.File
+	busy        *atomic.Bool // is told whether the disk should be spared
 	log         *slog.Logger
 	absence     *absence // nil for a follower
 }
@@ -129,7 +130,9 @@ func (d *driver) tick() (next time.Duration) {
 	}
 	d.publish(end)
 	d.sampleLoad(end)
-	d.sharesSyncs = fx.SharesSyncs
+	if d.sharesSyncs = fx.SharesSyncs; d.busy != nil {
+		d.busy.Store(fx.SharesSyncs)
+	}
 	return now.Mono + peer.TickEvery + fx.Rest
 }
 

@@ -75,7 +75,7 @@ type Disk struct {
 	busy, awaited, wanted      bool
 	waitingBytes               int // appended since the last sync began
 	syncs                      flow.Bucket
-	nextSync                   time.Duration
+	began, nextSync            time.Duration
 	err                        error
 	scratch                    [16 << 10]byte // holds a batch while it is appended
 	// Damaged is set once any bytes have been found changed.
@@ -169,12 +169,13 @@ func (d *Disk) Syncing(now time.Duration) time.Duration {
 	if !d.busy {
 		return 0
 	}
-	return now - d.nextSync + params.SyncGap
+	return now - d.began
 }
 
 // StartSync says whether the driver should sync now. If so, EndSync must follow.
 func (d *Disk) StartSync(now time.Duration) bool {
 	if d.busy || d.err != nil {
+		d.nextSync = now + params.SyncGap // So the slower syncs are, the fewer.
 		return false
 	}
 	hurried := d.awaited || d.Behind() || d.wanted && !d.Sparing && d.syncs.Tokens(now) > 0
@@ -183,7 +184,7 @@ func (d *Disk) StartSync(now time.Duration) bool {
 	}
 	d.syncs.Spend(now, 1)
 	d.waitingBytes, d.awaited, d.wanted = 0, false, false
-	d.busy, d.syncing, d.nextSync = true, d.appended, now+params.SyncGap
+	d.busy, d.syncing, d.began, d.nextSync = true, d.appended, now, now+params.SyncGap
 	return true
 }
 

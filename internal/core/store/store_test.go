@@ -107,7 +107,7 @@ func TestASyncCoversOnlyWhatCameBeforeIt(t *testing.T) {
 	if !d.Safe(before) || d.Safe(d.Appended()) {
 		t.Error("the sync must cover the first record, and not the second")
 	}
-	if d.StartSync(time.Millisecond) || !d.StartSync(time.Second) {
+	if d.StartSync(time.Hour+time.Millisecond) || !d.StartSync(time.Hour+time.Second) {
 		t.Error("the next sync must come, after a gap")
 	}
 }

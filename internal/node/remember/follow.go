@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -72,7 +73,7 @@ func (f *follower) run(ctx context.Context) {
 	defer flushes.Stop()
 	var saving []chan struct{}
 	for {
-		if f.poll(); saving != nil && f.heldSince.IsZero() {
+		if f.poll(); saving != nil && f.heldSince.IsZero() && !f.givesWay() {
 			f.flush()
 			flushes.Reset(f.epoch() * 3 / 2) // The log loses an epoch in each, and one flush will do.
 			for _, tried := range saving {
@@ -86,13 +87,20 @@ func (f *follower) run(ctx context.Context) {
 		case tried := <-f.store.saves:
 			saving = append(saving, tried)
 		case <-flushes.C:
-			f.flush()
+			if !f.givesWay() {
+				f.flush()
+			}
 		case <-ctx.Done():
 			f.poll()
 			f.flush()
 			return
 		}
 	}
+}
+
+// givesWay says whether a flush should wait. It costs the disk as much as fifteen syncs of the log, which is kept meanwhile.
+func (f *follower) givesWay() bool {
+	return f.store.Busy.Load() && time.Since(f.flushedAt) < f.patience
 }
 
 type follower struct {
@@ -105,6 +113,9 @@ type follower struct {
 	heldSince time.Time
 	// failing keeps a full disk from being tried before the next flush is due.
 	failing bool
+	// patience is drawn, so that nodes which share a disk do not all lose theirs at once.
+	flushedAt time.Time
+	patience  time.Duration
 
 	// mu guards the rest. It is never held while the disk is used.
 	mu sync.Mutex
@@ -209,6 +220,7 @@ func (f *follower) makeRoom() {
 }
 
 func (f *follower) flush() {
+	f.flushedAt, f.patience = time.Now(), time.Minute+rand.N(2*time.Minute)
 	err := f.store.Flush()
 	if err := f.store.archive.flush(); err != nil {
 		f.log.Warn("some past listings will have no certificate; free some space, or delete a file that cannot be read", "error", err)

@@ -42,6 +42,24 @@ func TestAListingThatExpiresAsTheNodeWakesIsRemembered(t *testing.T) {
 	})
 }
 
+func TestABusyNodeKeepsItsLogAndWritesLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, l := t.TempDir(), list.New()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		startOf := func(epoch uint64) time.Time { return noon.Add(time.Duration(epoch-10) * 20 * time.Second) }
+		s := New(dir, DefaultBudgetBytes)
+		s.Busy.Store(true)
+		go s.Follow(l, func() bool { return false }, startOf, slog.New(slog.DiscardHandler))(ctx)
+		l.Add(list.Entry{Item: item(0), Count: 4, CountedIn: 1})
+		began := time.Now()
+		s.Save(ctx)
+		if took := time.Since(began); took < time.Minute || took > 3*time.Minute+pollEvery || recalled(open(t, dir, DefaultBudgetBytes), 0, 1) != 1 {
+			t.Errorf("the log may go after %v; the listing must then be on disk", took)
+		}
+	})
+}
+
 // A node fetches an entry in the last moment of its life.
 func TestAListingThatExpiresBetweenTwoPollsIsRemembered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
