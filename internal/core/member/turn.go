@@ -12,6 +12,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/core/route"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -154,13 +155,13 @@ func (m *Member) spareWait(now role.Moment, rank int, urgent bool) role.Wait {
 	return m.seat.Wait(now, wait)
 }
 
-// turnOf returns the number of a seat's latest turn. The seats' turns are evenly apart.
+// turnOf returns the number of a seat's latest turn. That comes at its slot, when its path has just brought its reports.
 func (m *Member) turnOf(now role.Moment, seat int) (turn int64, untilNext time.Duration) {
 	every := params.Turn(m.seat.EpochLength())
 	if now.Pressed {
 		every *= 2
 	}
-	at := time.Duration(now.Wall.UnixNano()) - every*time.Duration(seat)/time.Duration(m.seats())
+	at := time.Duration(now.Wall.UnixNano()) - route.Slot(seat)
 	return int64(at / every), every - at%every
 }
 

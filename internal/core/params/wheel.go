@@ -4,8 +4,6 @@ package params
 const (
 	// WheelTurn is how often each path has its slot. Its frames are then those that heartbeats need anyway.
 	WheelTurn = Heartbeat
-	// ShareGap is how long after its slot a member has what its path brings.
-	ShareGap = 3 * Tick
 	// WheelFrom is how many messages of reports a second a peer sends before they wait for slots. Fewer would share no frames.
 	WheelFrom = 30
 )

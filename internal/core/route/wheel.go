@@ -2,8 +2,8 @@ package route
 
 // This file is the wheel, by which a busy peer's reports share frames.
 //
-// Each seat has a slot in every turn. A member's mates time their reports to reach it at its slot, and a tick later it passes
-// them on, to members in the same seat. Those then send their mates what is worth sharing. So a link has one frame a turn,
+// Each seat has a slot in every turn. A member's mates time their reports to reach it three ticks before that. A tick later it passes them on
+// with its own, to members in the same seat. At the slot those send their mates what is worth sharing. So a link has one frame a turn,
 // or two between mates, and yet some path of a report is always about to leave. Whatever a clock says, nothing waits for over a turn.
 
 import (
@@ -16,11 +16,15 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// untilSlot returns how long it is from a Unix time to a seat's slot. That is negative if it has passed by no more than late.
+// Slot returns a Unix time at which a seat had its slot.
 // Slots are the golden ratio apart, so the consecutive paths that a report takes are spread evenly round the turn.
+func Slot(seat int) time.Duration {
+	return time.Duration(float64(seat) * math.Phi * float64(params.WheelTurn))
+}
+
+// untilSlot returns how long it is from a Unix time to a seat's slot. That is negative if it has passed by no more than late.
 func untilSlot(wall time.Duration, seat int, late time.Duration) time.Duration {
-	slot := time.Duration(float64(seat)*math.Phi*float64(params.WheelTurn)) + late
-	return ((slot-wall)%params.WheelTurn+params.WheelTurn)%params.WheelTurn - late
+	return ((Slot(seat)+late-wall)%params.WheelTurn+params.WheelTurn)%params.WheelTurn - late
 }
 
 // SendOnWheel is Send for Reports or a Share.
@@ -28,7 +32,7 @@ func (ls *Links) SendOnWheel(now clock.Time, r *Router, to roster.ID, m wire.Mes
 	ls.unwheeled.Spend(now.Mono, 1)
 	l := ls.links[to]
 	if l != nil && ls.unwheeled.Tokens(now.Mono) < 0 {
-		if wait := r.wait(now, l, &m); wait > 0 {
+		if wait := r.wait(now, min(params.Tick+ls.lateness, params.WheelTurn/8), l, &m); wait > 0 {
 			m.Lazy, ls.due[l.place] = true, min(ls.due[l.place], now.Mono+wait)
 			if m.Routed && m.Origin == r.self {
 				l.ownSince = min(l.ownSince, now.Mono)
@@ -38,19 +42,18 @@ func (ls *Links) SendOnWheel(now clock.Time, r *Router, to roster.ID, m wire.Mes
 	ls.send(l, &m)
 }
 
-// wait returns how long a message waits for its slot. Reports do not on their holder's own path, whose member batches them,
-// or past their first carrier, from where they travel together anyway.
-func (r *Router) wait(now clock.Time, l *link, m *wire.Message) time.Duration {
+// wait returns how long a message waits for its slot. Reports do not past their first carrier, from where they travel together anyway.
+func (r *Router) wait(now clock.Time, tick time.Duration, l *link, m *wire.Message) time.Duration {
 	wall := time.Duration(now.Wall.UnixNano())
-	if m.Routed && r.IsMate(m.Origin) {
-		return untilSlot(wall-params.Tick, r.Place.Seat, 2*params.Tick)
+	if m.Routed && (m.Origin == r.self && m.Path == r.Place.Seat || r.IsMate(m.Origin)) {
+		return untilSlot(wall+2*tick, r.Place.Seat, 2*tick)
 	}
 	next, _ := r.layout.Place(l.peer)
 	arrival := now.Mono + time.Duration(l.latest)*time.Millisecond // By the neighbour's clock.
-	switch theirs := untilSlot(arrival, next.Seat, 0) - params.Tick; {
+	switch theirs := untilSlot(arrival+4*tick, next.Seat, tick); {
 	case !m.Routed:
-		return min(theirs, untilSlot(wall-params.ShareGap, r.Place.Seat, params.Tick))
-	case m.Origin == r.self && m.Path != r.Place.Seat:
+		return min(theirs, untilSlot(wall, r.Place.Seat, tick))
+	case m.Origin == r.self:
 		return theirs
 	}
 	return 0

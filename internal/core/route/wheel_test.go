@@ -47,6 +47,7 @@ func (s *spoke) busy() *spoke {
 	for range 4 * params.WheelFrom {
 		s.send(s.router.Place.Seat, s.router.Place.Seat)
 	}
+	s.Hurry(s.now.Mono)
 	s.tick()
 	return s
 }
@@ -72,10 +73,26 @@ func (s *spoke) waited() (wait time.Duration) {
 	return wait
 }
 
-func TestNothingWaitsAtAQuietPeerOrOnAHoldersOwnPath(t *testing.T) {
-	for path, s := range []*spoke{newSpoke(0, 0).busy(), newSpoke(0, 0)} {
+func TestNothingWaitsAtAQuietPeer(t *testing.T) {
+	for path := range seats {
+		s := newSpoke(0, 0)
 		if s.send(0, path); s.waited() > 0 {
 			t.Errorf("a report waited for path %d", path)
+		}
+	}
+}
+
+func TestAHoldersOwnPathSharesTheFrameOfItsMatesReports(t *testing.T) {
+	for seat := 1; seat < seats; seat++ {
+		s := newSpoke(seat, 0).busy()
+		s.send(seat, seat)
+		s.send(0, seat)
+		left := 0
+		for left == 0 {
+			left = s.tick()
+		}
+		if left != 2 {
+			t.Errorf("in seat %d they left apart", seat)
 		}
 	}
 }
