@@ -113,18 +113,25 @@ func (r *Router) Admits(from roster.ID, m wire.Message) bool {
 // Next returns the neighbour to which this peer gives a routed message: itself, if it is for
 // itself. One end of a path skips it if the other is its neighbour, as most are in a small network.
 func (r *Router) Next(m wire.Message, heard func(roster.ID) bool) roster.ID {
-	if m.To == r.self {
-		return r.self
-	}
-	if first, last, _ := ends(m); first == r.self && r.IsNeighbour(last) && heard(last) {
+	first, last, _ := ends(m)
+	switch {
+	case m.To == r.self, last == r.self:
+		return m.To
+	case m.Origin == r.self && first != r.self:
+		return first
+	case first == r.self && r.IsNeighbour(last) && heard(last):
 		return last
 	}
-	var space [12]roster.ID
-	hops := Way(space[:0], r.layout, m)
-	if at := slices.Index(hops, r.self); at >= 0 {
-		return hops[at+1]
+	to, known := r.layout.Place(last)
+	switch {
+	case !known || m.Path >= r.layout.Paths():
+		return m.To
+	case !slices.Contains(r.Serves, m.Path):
+		return r.layout.At(r.Place.Committee, m.Path)
+	case to.Committee == r.Place.Committee:
+		return last
 	}
-	return m.To
+	return r.layout.At(r.layout.Toward(r.Place.Committee, to.Committee), m.Path)
 }
 
 // Children returns the peers to which this one pushes something that spreads from
