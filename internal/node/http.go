@@ -12,6 +12,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/node/api"
+	"tallyfold.org/tallyfold/internal/node/thrift"
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
@@ -38,7 +39,7 @@ func serve(ctx context.Context, clients net.Listener, gate access.Gate, handler 
 	}
 	defer server.Close()
 	failed := make(chan error, 1)
-	go func() { failed <- gate.Serve(server, clients, api.Connections()) }()
+	go func() { failed <- gate.Serve(server, thrift.Listener{Listener: clients}, api.Connections()) }()
 	select {
 	case err := <-failed:
 		return fmt.Errorf("serving the API: %w", err)

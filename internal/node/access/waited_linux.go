@@ -1,8 +1,8 @@
 package access
 
 import (
-	"net"
 	"net/http"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,7 +14,7 @@ func Waited(r *http.Request) (waited time.Duration) {
 	if !served {
 		return 0
 	}
-	conn, isTCP := v.conn.(*net.TCPConn)
+	conn, isTCP := v.conn.(syscall.Conn)
 	if !isTCP {
 		return 0
 	}

@@ -13,6 +13,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/access"
+	"tallyfold.org/tallyfold/internal/node/thrift"
 )
 
 // acceptRetry is the pause after a failure to accept, such as running out of files.
@@ -117,7 +118,7 @@ func readInTime(tcp net.Conn, into []byte) error {
 // readArrived reads without waiting, whatever the connection's deadline.
 func readArrived(tcp net.Conn, into []byte) (n int) {
 	if raw, err := tcp.(*net.TCPConn).SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { n, _ = readNow(int(fd), into) }) // After any failure nothing has arrived.
+		_ = raw.Control(func(fd uintptr) { n, _ = thrift.ReadNow(int(fd), into) }) // After any failure nothing has arrived.
 	}
 	return max(n, 0)
 }

@@ -7,6 +7,8 @@ import (
 	"net"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
+
+	"tallyfold.org/tallyfold/internal/node/thrift"
 )
 
 // A peer that cannot get the rosters may still learn that it lacks one. It sends the number of its latest, and is sent the seal of a later.
@@ -20,7 +22,7 @@ const (
 func giveAtOnce(tcp net.Conn, answer []byte) {
 	defer tcp.Close()
 	if raw, err := tcp.(*net.TCPConn).SyscallConn(); err == nil && len(answer) > 0 {
-		_ = raw.Control(func(fd uintptr) { _, _ = writeNow(int(fd), answer) }) // The peer sees that it is cut short.
+		_ = raw.Control(func(fd uintptr) { _, _ = thrift.WriteNow(int(fd), answer) }) // The peer sees that it is cut short.
 	}
 }
 

@@ -8,9 +8,6 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
-func readNow(fd int, p []byte) (int, error)  { return unix.Read(fd, p) }
-func writeNow(fd int, p []byte) (int, error) { return unix.Write(fd, p) }
-
 // A poller finds the sockets that have something to read. Nobody ever waits on it.
 type poller struct {
 	fds []unix.PollFd

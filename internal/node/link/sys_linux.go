@@ -1,31 +1,12 @@
 package link
 
 import (
-	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
-
-// The calls below cannot block, so they are made behind the scheduler's back.
-// An ordinary system call wakes the runtime's monitor thread.
-
-func readNow(fd int, p []byte) (int, error) {
-	return outcome(unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), unix.MSG_DONTWAIT, 0, 0))
-}
-
-func writeNow(fd int, p []byte) (int, error) {
-	return outcome(unix.RawSyscall6(unix.SYS_SENDTO, uintptr(fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0))
-}
-
-func outcome(n, _ uintptr, errno syscall.Errno) (int, error) {
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(n), nil
-}
 
 // maxReady is how many links one Poll reads. Beyond it they take turns.
 const maxReady = 512
@@ -48,8 +29,8 @@ func (p *poller) watch(fd int, id roster.ID) error {
 
 // ready names the readable sockets. If the call fails, the next one names them.
 func (p *poller) ready(each func(roster.ID)) {
-	n, _ := outcome(unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.events[0])), maxReady, 0, 0, 0))
-	for _, event := range p.events[:n] {
+	n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.events[0])), maxReady, 0, 0, 0)
+	for _, event := range p.events[:max(0, int(n))] {
 		each(roster.ID(event.Fd))
 	}
 }

@@ -2,7 +2,10 @@
 
 package thrift
 
-import "time"
+import (
+	"syscall"
+	"time"
+)
 
 // Slacken does nothing: only Linux has timer slack.
 func Slacken() {}
@@ -20,3 +23,9 @@ func (*Ticker) Wait(length time.Duration) { time.Sleep(length) }
 
 // Close does nothing.
 func (*Ticker) Close() error { return nil }
+
+// ReadNow reads what a socket has, or fails with EAGAIN.
+func ReadNow(fd int, p []byte) (int, error) { return syscall.Read(fd, p) }
+
+// WriteNow writes what a socket has room for, or fails with EAGAIN.
+func WriteNow(fd int, p []byte) (int, error) { return syscall.Write(fd, p) }
