@@ -65,7 +65,7 @@ const (
 	// handshakeGap bounds how often one neighbour can have us shake hands.
 	handshakeGap = 100 * time.Millisecond
 	// lookEvery is how often links are looked at for silence.
-	lookEvery = 200 * time.Millisecond
+	lookEvery = 300 * time.Millisecond
 
 	// The wait before a dial doubles with each failure. A link that lasts for
 	// steadyAfter wipes the slate.

@@ -42,8 +42,9 @@ type Mesh struct {
 	neighbours map[roster.ID]*neighbour
 	unsettled  map[roster.ID]*neighbour // those with a dial or a challenge to see to
 	due        []*neighbour             // those to read and flush in the next Poll
-	lookedAt   time.Time                // for silent links
-	mayDial    int                      // so many more in this Poll
+	polledAt   time.Time
+	lookedAt   time.Time // for silent links
+	mayDial    int       // so many more in this Poll
 	poller     poller
 	buffers    buffers
 	events     []Event // for the next Poll to deliver
@@ -199,7 +200,7 @@ func (m *Mesh) advance() []Event {
 		m.workers.Go(m.accept)
 	}
 	now := time.Now() // Before reading, so that a pause of our own never passes for a neighbour's silence.
-	m.buffers.opened = m.buffers.opened[:0]
+	m.polledAt, m.buffers.opened = now, m.buffers.opened[:0]
 	m.serveDue()
 	m.renewOne()
 	if now.Sub(m.lookedAt) >= lookEvery {
@@ -222,7 +223,12 @@ func (m *Mesh) advance() []Event {
 
 // serveDue visits only the links that have work, so that a quiet one costs no system call.
 func (m *Mesh) serveDue() {
-	m.poller.ready(func(id roster.ID) { m.markDue(m.neighbours[id]) })
+	m.poller.ready(func(id roster.ID, ended bool) {
+		if n := m.neighbours[id]; n != nil && n.conn != nil {
+			n.conn.ended = ended
+			m.markDue(n)
+		}
+	})
 	count := len(m.due) // Those marked from here on are for the next Poll.
 	for _, n := range m.due[:count] {
 		n.due = false
@@ -237,14 +243,14 @@ func (m *Mesh) serveDue() {
 }
 
 func (m *Mesh) markDue(n *neighbour) {
-	if n != nil && !n.due {
+	if !n.due {
 		n.due, m.due = true, append(m.due, n)
 	}
 }
 
 // receive turns what has come from n into events.
 func (m *Mesh) receive(n *neighbour) {
-	err := n.conn.receive(&m.buffers, func(_ uint32, frame []byte) {
+	err := n.conn.receive(&m.buffers, m.polledAt, func(_ uint32, frame []byte) {
 		m.heard(n)
 		if frame != nil {
 			m.stats.FramesReceived++
@@ -276,13 +282,14 @@ func (m *Mesh) Send(to roster.ID, frame []byte) {
 }
 
 func (m *Mesh) send(n *neighbour, header uint32, frame []byte) {
+	n.conn.sentAt = m.polledAt
 	m.wrote(n, n.conn.send(&m.buffers, header, frame))
 }
 
 func (m *Mesh) wrote(n *neighbour, err error) {
 	if err != nil {
 		m.drop(n, err)
-	} else if len(n.conn.socket.out) > 0 {
+	} else if c := n.conn; len(c.socket.out) > 0 || c.spent >= pollBudgetBytes || c.ended {
 		m.markDue(n)
 	}
 }

@@ -27,13 +27,13 @@ func (p *poller) watch(fd int, id roster.ID) error {
 }
 
 // ready names the readable sockets. If the call fails, the next one names them.
-func (p *poller) ready(each func(roster.ID)) {
+func (p *poller) ready(each func(id roster.ID, ended bool)) {
 	if n, _ := unix.Poll(p.fds, 0); n <= 0 {
 		return
 	}
 	for i, polled := range p.fds {
 		if polled.Revents != 0 {
-			each(p.ids[i])
+			each(p.ids[i], false) // An end stays readable.
 		}
 	}
 }

@@ -24,14 +24,14 @@ func (p *poller) open() (err error) {
 
 // watch lasts until the socket is closed.
 func (p *poller) watch(fd int, id roster.ID) error {
-	return unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(id)})
+	return unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(id)})
 }
 
-// ready names the readable sockets. If the call fails, the next one names them.
-func (p *poller) ready(each func(roster.ID)) {
+// ready names the sockets on which something new has come, and says which have ended. If the call fails, the next one names them.
+func (p *poller) ready(each func(id roster.ID, ended bool)) {
 	n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.events[0])), maxReady, 0, 0, 0)
 	for _, event := range p.events[:max(0, int(n))] {
-		each(roster.ID(event.Fd))
+		each(roster.ID(event.Fd), event.Events != unix.EPOLLIN)
 	}
 }
 
