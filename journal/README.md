@@ -28,7 +28,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [seven-operators-again](seven-operators-again.md) | founding, a slow campaign and a clearing, from the guide |
 | [proposers](proposers.md) | how a jury gets its work |
 | [thousand](thousand.md) | how many peers one machine carries, what stops it, and what liars cost |
-| [write-convoy](write-convoy.md) | why syncs take seconds on a full machine, and a thread for them that did not help |
+| [write-convoy](write-convoy.md) | why syncs take seconds on a full machine, a thread for them that did not help, and the ring |
 | [beat](beat.md) | one juror leads, and proposes once in 400 ms |
 | [panel](panel.md) | less gossip among jurors; a panel for recounts, since removed |
 | [narrow-jury](narrow-jury.md) | half of a jury does its work, while it has votes to spare |
@@ -58,7 +58,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [quiet-holders](quiet-holders.md) | what a member stores and batches when there is too much |
 | [tick](tick.md) | how often a peer acts, and other tries at less CPU |
 | [seed](seed.md) | dropping the beacon, and sizes that follow the roster |
-| [silent-links](silent-links.md) | recovering from a cut on any kernel |
+| [silent-links](silent-links.md) | recovering from a cut on any kernel, and telling slow from dead |
 | [storage](storage.md) | the log |
 | [stored-formats](stored-formats.md) | one file of marks in each folder; golden folders of a release; what opens of protocol 2's |
 | [runtime-tricks](runtime-tricks.md) | leaving the Go runtime alone (since undone), and taking mail whatever the state of the network |

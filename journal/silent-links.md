@@ -37,3 +37,28 @@ wait while the link is still up. A limit of 2 s would shorten that, but leave a 
 Two cases are slower, by reasoning. If a cut begins during a handshake, that link waits for the higher id's dial, which may take
 6 s. And a neighbour with two addresses, one of them dead, is dialled at the live one only half of the time.
 We have not measured a heal of 1,000 nodes on one machine, which costs a handshake for each link that was cut.
+
+## Slow is not dead
+
+On full machines the rule above fed itself. In a roster change among 1,000 peers, each closed five links a second as silent, and shook hands ten times a second. There were three causes, all mended in `72785dcc`.
+
+| cause | now |
+|---|---|
+| A neighbour that stalled for 3 s lost its links | The silence must come with TCP's own failure to get through. A stalled neighbour has 15 s |
+| Both ends dialled, since a handshake took longer than the higher id waits | An end sees the other's knock before it begins, or refuses it before TLS |
+| The second connection ousted a first that took 500 ms to answer a ping, though the other end was about to close the second | There is no ping. The first has the usual 3 s |
+
+A tick also begins six dials at most, so a machine with long ticks makes fewer. We set no budget for a whole node's handshakes: liars could spend it, and so hold up a heal.
+
+Sixty idle nodes on two cores, of which twenty were stopped for 5 s. Three runs of each, in turn; the figures are for one node.
+
+| | before | after |
+|---|--:|--:|
+| handshakes at the start, for 59 links | 123, 124, 120 | 70, 65, 69 |
+| CPU for the start (ms) | 173, 165, 142 | 177, 162, 160 |
+| handshakes for the stop | 38, 39, 40 | 0 |
+| CPU in those 10 s (ms) | 108, 98, 101 | 72, 63, 61 |
+| until all were current again (s) | 2.2, 2.2, 2.3 | 0.7, 0.5, 0.8 |
+
+Heals are as quick. After cuts of 1.6, 2.8, 3.3, 4.1 and 10.3 s, the slowest node took 1.8, 1.0, 0.8, 0.6 and 1.3 s.
+A handshake itself is no cheaper: TLS 1.3 in Go exchanges keys anew even when it resumes.

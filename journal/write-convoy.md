@@ -38,8 +38,24 @@ We suppose that the kernel preempts only at its next tick, which is 4 ms away. O
 
 It left a collapsed network stale less often, and was slower at each size that did not collapse. In three of the pairs below 1,000, the host also took more from its run.
 
-## Left to try
+## The ring
 
-Direct writes are not throttled. Written over zeros, they need no metadata, so a sync would take one place in the throttle and not three. The log's files would then end in zeros, and reads would find nothing cached.
+Direct writes are not throttled, and over zeros they allocate nothing. We had meant to write the log's own files so.
+
+| option | |
+|---|---|
+| Direct writes to each epoch's file | Not built. A sync often covers several epochs. Reads would find nothing cached. Each sync would waste the rest of a page, or rewrite one that was synced |
+| **A ring in front of the files** (`1f6291ca`) | One write and one flush for any number of epochs. The files keep their format and their cache, and are whole after a kill. Each sector has its own checksum, so a torn write is told from damage. All is written twice |
+
+**We hoped for one place in the throttle, and got two.** This machine's ext4 has no journal, and writes the inode in every `fdatasync`, since its times have changed. A sync of one file waits three times, however it is written.
+
+Sixty test programs filled two cores, and each tried to sync two epochs 6.7 times a second. Other work shared the disk, so the pairs differ widely.
+
+| mean sync (ms) | | | | | | |
+|---|--:|--:|--:|--:|--:|--:|
+| the files | 120 | 79 | 68 | 29 | 119 | 41 |
+| the ring | 26 | 43 | **213** | 15 | 15 | 10 |
+
+It saves little CPU: a sync takes about 250 µs in a loaded node. By itself it did not save 250 peers on eight cores, which made 3.4 syncs a second with it and 3.9 without.
 
 We left the throttle itself (`wbt_lat_usec`) alone, since a packaged node cannot change it.
