@@ -49,6 +49,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [trust](trust.md) | a report is verified when it is used, and spot-checked before |
 | [a member's cost](members-cost.md) | signatures checked a few times a second; a flat index; why each member still has its own seals |
 | [one-loop](one-loop.md) | probes are answered only if something is wrong, and a carrier says who is down |
+| [longer-turns](longer-turns.md) | members batch and seal less often, above all at a slow tempo |
 | [repair-budget](repair-budget.md) | all repairs take turns at one budget, which lateness cannot raise |
 | [stacked-receipts](stacked-receipts.md) | a holder checks its receipts together, and `saved` comes later |
 | [late-heads](late-heads.md) | late heads make no more proposals; an epoch is compared in parts |

@@ -3,7 +3,7 @@
 **The problem.** After a site's cut among 1,000 peers, retries, probes and copies went on while less mail got through (L130).
 Five mechanisms each had a bound of its own, and that of retries was the pace: 150 times the planned mail. The end of any stall also sent every unsaved report again as a first try.
 
-**The rule.** Retries, the probes after a receipt, rounds, sweeps and what a fallback passes on are *chores* of one loop. They take equal turns at one budget, which follows only the holder's own mail.
+**The rule.** Retries, the probes after a receipt, rounds, sweeps and what a fallback passes on are *chores* of one loop. They take turns at one budget, which follows only the holder's own mail.
 A chore looks for more work only once it has sent the last, so a backlog makes longer messages, and a report moves on to its next fallback no faster than retries can leave.
 The ways, the twin and the rounds are as they were, and in calm all fit the budget.
 
@@ -33,6 +33,9 @@ At first (`75960355`) that made a report at the end of a long shelf come ten tim
 ## What failed, and wrong guesses
 
 - **Remembering no failed committee.** `TestOneSoundCommitteeSavesEveryReport` needs a holder to learn.
+- **Equal turns.** Liars can give sweeps and passing on work without end. Among 1,000 peers, the probes after a receipt then fell behind (`TestLiarsWhoSayThatEverySumDiffersPutOffNoProbeAfterAReceipt`). Chores now have weights.
 - **The 10 kB/s of retries after that cut may hardly have been retries.** A calm `siege` among 147 has as much: the liars send three quarters of their forgeries as Retries or Copies, and those are counted before a ban drops them.
+
+**The price.** While liars keep every other chore busy, a member passes on about 20 reports a second, where it could pass 112. Each seat takes them in another order.
 
 **Outside the budget** is the answer to a Missing, since a saved report's safety rests on its speed. Honest members send one only for a probe, and liars' are bounded by their queue.

@@ -144,8 +144,9 @@ func (m *Member) distance(t evidence.Ticket) int {
 // spareWait lasts until the first member's batch should have come. The others then step in one by one,
 // so that few batch the same report however long batches take to arrive.
 func (m *Member) spareWait(now role.Moment, rank int, urgent bool) role.Wait {
-	const seatsPerHop = 3                                                                    // About one of those has the report.
-	hop := params.Tick + now.RoundTrip/2 + now.Slow(params.LateMessage) - params.LateMessage // Heartbeats pass every queue, so their round trip does not show those.
+	const seatsPerHop = 3 // About one of those has the report.
+	// Heartbeats pass every queue, so their round trip does not show those.
+	hop := params.Tick + now.RoundTrip/2 + now.Slow(params.LateMessage) - params.LateMessage
 	wait := 2*hop + time.Duration(rank-1)*hop/seatsPerHop
 	first := (m.seat.Router.Place.Seat + m.seats() - rank) % m.seats()
 	if !urgent && m.heard(m.seat.Rules.Layout.At(m.seat.Committee(), first)) {

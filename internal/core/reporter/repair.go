@@ -19,14 +19,14 @@ type loop struct {
 }
 
 type chore struct {
-	find   func() // fills the outbox
-	found  []wire.Message
-	credit float64
+	find           func() // fills the outbox
+	found          []wire.Message
+	weight, credit float64
 }
 
 // Also has the loop send another role's repairs.
 func (r *Reporter) Also(find func(role.Moment) []wire.Message) {
-	r.chores = append(r.chores, chore{find: func() { r.out.messages = append(r.out.messages, find(r.now)...) }})
+	r.chores = append(r.chores, chore{weight: 2, find: func() { r.out.messages = append(r.out.messages, find(r.now)...) }})
 }
 
 // price returns about what a message costs the network, in probes. One that asks causes a seal and a receipt.
@@ -47,11 +47,11 @@ func (r *Reporter) repair(out []wire.Message) []wire.Message {
 	for b := range r.openBooks {
 		mail = max(mail, float64(len(b.byTerm))/r.seat.EpochLength().Seconds())
 	}
-	rounds := float64(2*min(r.seat.Rules.Roster.Len(), r.roundAsks())) / r.now.Slow(params.RoundEvery(r.seat.EpochLength())).Seconds()
-	rate := rounds + params.RepairsPerReport*min(mail, r.now.Pace.PerSecond())
+	rounds := float64(2*min(r.seat.Rules.Roster.Len(), r.roundAsks())) / r.roundEvery().Seconds()
+	rate := rounds + params.RepairsPerReport(r.seat.Rules.Layout.Paths())*min(mail, r.now.Pace.PerSecond())
 	r.budget.Resize(r.now.Mono, rate, rate*params.RepairBurst.Seconds())
 
-	const turnsCredit = 32
+	const turnsCredit = 16
 	for idle := 0; idle < len(r.chores) && r.budget.Tokens(r.now.Mono) > 0; r.turn++ {
 		c := &r.chores[r.turn%len(r.chores)]
 		if len(c.found) == 0 {
@@ -59,7 +59,7 @@ func (r *Reporter) repair(out []wire.Message) []wire.Message {
 			c.found = slices.Clone(r.out.flush())
 		}
 		if idle++; len(c.found) > 0 {
-			idle, c.credit = 0, min(c.credit, 0)+turnsCredit
+			idle, c.credit = 0, min(c.credit, 0)+c.weight*turnsCredit
 		}
 		for ; len(c.found) > 0 && c.credit > 0; c.found = c.found[1:] {
 			r.budget.Spend(r.now.Mono, price(c.found[0]))
