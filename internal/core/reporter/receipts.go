@@ -138,6 +138,8 @@ func (r *Reporter) settle(receipt rules.Receipt, ref store.Ref) {
 		a.widen(0, max(rules.Keepers, choice+1)) // This is news after a restart.
 		if a.awaited {
 			r.disk.Await()
+		} else if len(a.book.pending) == 0 { // No other receipt will share the sync.
+			r.disk.Want()
 		}
 		a.signers, r.savedUpTo = signers, max(r.savedUpTo, a.sentAt)
 		r.unsynced.Push(unsyncedReceipt{r.disk.Appended(), a, ref})
