@@ -17,7 +17,7 @@ const (
 // CallRoll asks each partner to announce at once all that it has not yet. Being Level leaves
 // out the last few seconds, and says nothing of a link that has only just fallen silent.
 func (s *Set) CallRoll(now time.Duration) (out []wire.Message) {
-	for _, p := range s.partners {
+	for _, p := range s.partners.all {
 		if p.followed {
 			out = append(out, s.roll(rollCall, uint64(now)).For(p.peer))
 		}
@@ -51,9 +51,8 @@ func (s *Set) Answered(peer roster.ID, since time.Duration) bool {
 // Fetched says whether this peer has all that a partner had announced when it last answered a roll, or by some time if that is earlier.
 // Its last Inventory counts in any case, as that announces old things anew.
 func (s *Set) Fetched(peer roster.ID, by time.Duration) bool {
-	i, found := s.find(peer)
-	offers := s.source(peer).offers
-	return found && (len(offers) == 0 || offers[0].Since > max(min(by, s.partners[i].echoAt), s.partners[i].inventoryAt))
+	p, offers := s.about(peer), s.source(peer).offers
+	return p.followed && (len(offers) == 0 || offers[0].Since > max(min(by, p.echoAt), p.inventoryAt))
 }
 
 // Hurry has the next tick ask one more partner for each thing that was offered before some time. Those that are being asked may be gone, or lying.

@@ -366,7 +366,7 @@ func TestABusyJurorTellsFewMatesInATickAndManyOfEachProof(t *testing.T) {
 			t.Fatalf("one tick tells %d mates", len(told))
 		}
 	}
-	if len(toldOfFirst) < params.Fanout {
+	if len(toldOfFirst) < 8 {
 		t.Errorf("%d mates are told of a proof", len(toldOfFirst))
 	}
 }

@@ -37,11 +37,11 @@ func (p *Peer) gather(u uncertified) params.Work {
 		return params.PairingWork / 8
 	}
 	if len(c.gathered) == 0 {
-		c.due = u.in.came + params.Company
+		c.due = u.in.came + p.now.Slow(params.Company)
 	}
 	c.gathered, *coming = append(c.gathered, u), append(*coming, u.name)
 	if slices.ContainsFunc(u.Entries, p.feed.List.Flags) {
-		c.due, c.busyUntil = 0, p.now.Mono+2*params.Company
+		c.due, c.busyUntil = 0, p.now.Mono+p.now.Slow(2*params.Company)
 	} else if !p.mayHold(u) {
 		c.due = 0
 	}
@@ -54,7 +54,7 @@ func (p *Peer) mayHold(u uncertified) bool {
 		return false
 	}
 	proposes := slices.Contains(u.jury.Jurors[:min(params.Proposers, len(u.jury.Jurors))], p.self)
-	return !proposes && len(u.term.seat.Router.Children(u.term.rules.Root(u.jury, u.Proposal, u.Digest()))) == 0
+	return !proposes && len(u.term.seat.Router.Children(u.term.rules.Root(u.jury, u.Proposal))) == 0
 }
 
 // certify takes the updates that have gathered, unless all of them can wait.
@@ -68,6 +68,7 @@ func (p *Peer) certify() {
 	for _, u := range gathered {
 		verified, checked := together[u.name]
 		if delete(together, u.name); p.banned(u.in) || p.feed.Updates.Has(u.Period, u.name) || !p.mayCertify(u.Period) {
+			p.prune(u.in.from.Link, u.Update)
 			continue
 		}
 		var err error

@@ -17,7 +17,7 @@ func busyLeaf(a *world) (victim, liar roster.ID, recount rules.Update) {
 	e.Count = 4
 	for _, victim := range u.Signers().Jurors[params.Proposers:] {
 		liars, _ := a.split(a.committee(victim))
-		if !a.lies(victim) && len(liars) > 1 && a.committee(victim) != a.Root(u.Signers(), u.Update().Proposal, u.Digest()) {
+		if !a.lies(victim) && len(liars) > 1 && a.committee(victim) != a.Root(u.Signers(), u.Update().Proposal) {
 			a.say(liars[0], a.Update(a.Proposal(a.wall(), e)).Update().Message(), victim)
 			a.await("the listing", 2*step, func() bool { return a.peers[victim].List().Has(e) })
 			return victim, liars[0], u.Update()

@@ -294,7 +294,7 @@ func (r *standIns) imitate(p rules.Proposal, jury *rules.Jury, later time.Durati
 // spread pushes an update down the paths from its root to the committees that run. A second later all honest stand-ins have it.
 func (r *standIns) spread(u rules.Update) {
 	m, name := u.Message(), feed.NameOf(u.Digest())
-	root := r.rules.Root(r.panels.Of(u.Epoch, u.Jury), u.Proposal, u.Digest())
+	root := r.rules.Root(r.panels.Of(u.Epoch, u.Jury), u.Proposal)
 	for _, to := range r.running {
 		place, _ := r.rules.Layout.Place(to.id)
 		hops := r.way(nil, root, place.Committee, place.Seat)
