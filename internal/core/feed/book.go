@@ -32,27 +32,22 @@ func (b Book) due(r *record, epoch uint64, since time.Duration) bool {
 
 // Names returns what a head must name: a parent, and all that has been owed since some time.
 func (b Book) Names(since time.Duration, epoch uint64) (names []rules.Name) {
-	b.visit++
+	if parent := newest(b.parents, epoch, b.confirms); parent != nil && b.Valid(parent.name.Period) {
+		names = append(names, parent.name)
+	}
+	owed := b.coverAnew(names)
 	name := func(r *record) {
 		if r.visited != b.visit && len(names) < rules.MaxNames && b.due(r, epoch, since) {
 			names = append(names, r.name)
-			b.cover(r.name)
+			b.cover(owed[0].place, r)
 		}
 	}
-	if parent := newest(b.parents, epoch, b.confirms); parent != nil && b.Valid(parent.name.Period) {
-		names = append(names, parent.name)
-		b.cover(parent.name)
-	}
-	for _, head := range slices.Backward(b.namers) {
-		needed := func(n rules.Name) bool {
-			r := b.records[n]
-			return r != nil && r.namer == head && r.visited != b.visit
-		}
-		if head.visited != b.visit && slices.ContainsFunc(head.names, needed) {
-			name(head)
+	for _, r := range slices.Backward(owed) {
+		if r.visited != b.visit && r.namer != nil {
+			name(r.namer)
 		}
 	}
-	for _, r := range b.owed {
+	for _, r := range owed {
 		name(r)
 	}
 	return names
@@ -76,14 +71,12 @@ func (b Book) Approve(since time.Duration, head rules.Proposal) bool {
 }
 
 func (b Book) fair(since time.Duration, head rules.Proposal) bool {
-	b.visit++
 	aside, unnamed := 0, 0
 	for _, n := range slices.Compact(slices.SortedFunc(slices.Values(head.Names), compareNames)) {
-		b.cover(n)
 		switch r := b.records[n]; {
 		case r.aside != store.Ref{}:
 			aside++
-		case r.isOwed && r.namer == nil:
+		case r.place != 0 && r.namer == nil:
 			unnamed++
 		}
 	}
@@ -98,5 +91,5 @@ func (b Book) fair(since time.Duration, head rules.Proposal) bool {
 		excused := func() bool { return r.namer == nil && b.inDispute(r) }
 		return r.visited != b.visit && b.due(r, head.Epoch, since) && !excused()
 	}
-	return !slices.ContainsFunc(b.owed, leftOut)
+	return !slices.ContainsFunc(b.coverAnew(head.Names), leftOut)
 }

@@ -142,7 +142,7 @@ func (f *Feed) confirm(head *record) {
 		return
 	}
 	f.visit++
-	f.cover(head.name)
+	f.cover(0, head)
 	for _, name := range slices.SortedFunc(maps.Keys(f.unlisted), compareNames) {
 		if r := f.records[name]; r != nil && r.visited == f.visit {
 			f.List.Add(f.unlisted[name]...)
@@ -158,7 +158,7 @@ func (f *Feed) Review() {
 	var listed []*record
 	for _, name := range slices.SortedFunc(maps.Keys(f.records), compareNames) {
 		if r := f.records[name]; f.confirms(r) {
-			f.cover(name)
+			f.cover(0, r)
 		} else if !r.isHead() && f.postponed.byName[name].bytes == 0 && f.unlisted[name] == nil {
 			listed = append(listed, r)
 		}

@@ -28,7 +28,7 @@ func compareTimes(a, b *record) int {
 // newest returns the latest of some records that can be the parent of an epoch's heads, or nil.
 func newest(records []*record, epoch uint64, fits func(*record) bool) (parent *record) {
 	for _, r := range slices.Backward(records) {
-		if r == nil || r.past == nil || r.name.Epoch > epoch || r.name.Epoch+1 < epoch {
+		if r.past == nil || r.name.Epoch > epoch || r.name.Epoch+1 < epoch {
 			continue
 		}
 		if (parent == nil || compareTimes(r, parent) > 0) && fits(r) {
@@ -39,11 +39,7 @@ func newest(records []*record, epoch uint64, fits func(*record) bool) (parent *r
 }
 
 func (f *Feed) parentOf(head rules.Proposal) *record {
-	named := make([]*record, len(head.Names))
-	for i, n := range head.Names {
-		named[i] = f.records[n]
-	}
-	return newest(named, head.Epoch, (*record).whole)
+	return newest(f.named(head.Names), head.Epoch, (*record).whole)
 }
 
 // noteParent takes a whole head. The latest is offered however old it is, since the next proposer must name it.
