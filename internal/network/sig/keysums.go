@@ -17,12 +17,14 @@ type Voters struct {
 	mu   sync.Mutex
 	last Signers
 	sum  bls.G2Jac
+	// points has, by rank, the keys that have been needed. To look one up again would cost about as much as adding it.
+	points []*bls.G2Affine
 }
 
 // NewVoters takes a function that always gives the same key for a rank. The keys must come
 // from a roster, whose authorities have checked their proofs of possession.
 func NewVoters(size int, keyOf func(rank int) VoteKey) *Voters {
-	return &Voters{size: size, keyOf: keyOf}
+	return &Voters{size: size, keyOf: keyOf, points: make([]*bls.G2Affine, size)}
 }
 
 // Signers is some of a Voters.
@@ -54,9 +56,13 @@ func (s Signers) Len() (n int) {
 
 // Keys yields their keys, by rank.
 func (s Signers) Keys(yield func(VoteKey) bool) {
+	s.ranks(func(rank int) bool { return yield(s.of.keyOf(rank)) })
+}
+
+func (s Signers) ranks(yield func(int) bool) {
 	for i, b := range s.bits {
 		for ; b != 0; b &= b - 1 {
-			if !yield(s.of.keyOf(8*i + bits.TrailingZeros8(b))) {
+			if !yield(8*i + bits.TrailingZeros8(b)) {
 				return
 			}
 		}
@@ -101,12 +107,15 @@ func (s *keySums) sumOf(signers Signers) (key bls.G2Affine, ok bool) {
 func (s *keySums) add(sum *bls.G2Jac, signers Signers) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for key := range signers.Keys {
-		point, ok := s.decodeKey(key)
-		if !ok {
+	for rank := range signers.ranks {
+		points := signers.of.points
+		if points[rank] == nil {
+			points[rank], _ = s.decodeKey(signers.of.keyOf(rank))
+		}
+		if points[rank] == nil {
 			return false
 		}
-		sum.AddMixed(point)
+		sum.AddMixed(points[rank])
 	}
 	return true
 }
