@@ -28,7 +28,7 @@ type gathering struct {
 func (w *Witness) gather(now role.Moment, h *hearing, heard func(roster.ID) bool, checks *int) {
 	g, members := h.gathering, w.seat.Rules.Layout.Members(w.seat.Committee())
 	if !g.asked {
-		g.asked, g.askedAt, g.sendAt = true, now.Mono, now.Mono+min(now.Stretch(now.RoundTrip+2*params.Tick), params.HeadLife/3)
+		g.asked, g.askedAt, g.sendAt = true, now.Mono, now.Mono+min(now.RoundTrip+2*now.Slow(params.Tick), params.HeadLife/3)
 		w.send(wire.Message{Kind: wire.Head, Period: h.Period, Body: h.proposed.Body}.ForEach(members)...)
 	}
 	awaited := func(id roster.ID) bool { return heard(id) && !g.box.has(int(id)) }

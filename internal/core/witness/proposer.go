@@ -15,8 +15,8 @@ import (
 // proposer is this witness's own heads.
 type proposer struct {
 	ballots []*ballot
-	// againAt is, by kind, when it may next propose.
-	againAt map[int]time.Duration
+	// proposedAt is, by kind, when it last did.
+	proposedAt map[int]time.Duration
 }
 
 // A ballot is one of this witness's heads, and the votes that have come for it.
@@ -38,8 +38,7 @@ func (w *Witness) propose(now role.Moment) {
 	rank, _ := w.panels.Witnesses(now.Epoch).Rank(w.seat.Self)
 	for kind := rules.BareHead; kind <= rules.ClosingHead; kind++ {
 		if w.wants(now, kind) && w.isDue(now, rank, kind) && w.book.Valid(v.Period(now.Epoch)) && w.open(now, kind) {
-			// The later the rank, the more seldom it tries. Or after a long outage all would, all the time.
-			w.againAt[kind] = now.Mono + min(now.Stretch(params.Idle), params.BallotLife) + w.wait(now, rank)*time.Duration(1+rank/params.Proposers)
+			w.proposedAt[kind] = now.Mono
 		}
 	}
 }
@@ -53,8 +52,13 @@ func (w *Witness) ballotTime(now role.Moment) time.Duration {
 }
 
 func (w *Witness) isDue(now role.Moment, rank, kind int) bool {
-	due := w.due(now, rank, kind)
-	if now.Mono < max(due+w.wait(now, rank), w.againAt[kind]) {
+	due, wait := w.due(now, rank, kind), w.wait(now, rank)
+	// The later the rank, the more seldom it tries. Or after a long outage all would, all the time.
+	rest := min(now.Stretch(params.Idle), params.BallotLife) + wait*time.Duration(1+rank/params.Proposers)
+	if w.leads(now, rank, kind) {
+		rest, wait = params.Idle, min(wait, time.Duration(rank+1)*params.HeadStep)
+	}
+	if last, has := w.proposedAt[kind]; now.Mono < due+wait || has && now.Mono < last+rest {
 		return false
 	}
 	if owner, ownersKind, slotted := w.slot(now); slotted && kind != rules.ClosingHead && (now.Pressed || rank >= params.Proposers) {
@@ -68,6 +72,13 @@ func (w *Witness) isDue(now role.Moment, rank, kind int) bool {
 		}
 	}
 	return true
+}
+
+// leads says whether this witness is the first rank, or an early one that made the last head. It then proposes on time, though its last
+// ballot is still open. So however long ballots take, heads come as often as ever, and no other rank has cause to join in.
+func (w *Witness) leads(now role.Moment, rank, kind int) bool {
+	h := w.book.Prompt(w.seat.Rules.Roster.Version, kind)
+	return rank == 0 || rank < params.Proposers && h != nil && h.Update().Proposer == w.seat.Self && now.Mono < h.Came+params.Silence && h.Update().Epoch == now.Epoch
 }
 
 // slot is for when all are stale although heads are being proposed. More proposals would then only add to the load, so ranks take

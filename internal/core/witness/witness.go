@@ -63,7 +63,7 @@ func New(seat role.Seat, panels *rules.Panels, book feed.Book, random *rand.Rand
 		return nil
 	}
 	w := &Witness{seat: seat, panels: panels, book: book, random: random, restedAt: now.Mono}
-	w.rations, w.againAt = map[asker]*flow.Bucket{}, map[int]time.Duration{}
+	w.rations, w.proposedAt = map[asker]*flow.Bucket{}, map[int]time.Duration{}
 	return w
 }
 
@@ -148,6 +148,6 @@ func (w *Witness) wait(now role.Moment, rank int) time.Duration {
 	if !w.seat.Rules.Layout.Meshed() { // A proposal takes three hops to be heard.
 		step *= 2
 	}
-	step = min(step, params.HeadStep)
+	step = min(step, now.Stretch(params.HeadStep))
 	return time.Duration(rank+1)*step + time.Duration(rank/params.Proposers)*params.Standby
 }
