@@ -87,3 +87,4 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `e2e.TestOldEpochsAreDropped` | no file of an old epoch stays | It leaves out the ring. **Weaker:** that can hold a dropped epoch's bytes until it comes round to them | |
 | `reporter`'s transcript `failed-home.txt` | after three timeouts, a home's next report asked a fallback at once | Lateness set that off, so a home now counts as failed only once a fallback has given a receipt in its place. The same steps show a plain first try, and further steps the new rule. `TestHoldersMeetAtOneFallback` and the other scenes of failed homes are unchanged | |
 | `member.TestALedgerAgreesWithAMap` | a member's terms are a set, with the right sum | The same steps, on the lists that replaced the table | |
+| `prover`'s transcripts `congested`, `congested-joined`, `joined`, `quiet` and `unheard` | which recounts give way; that loud holders keep no count down; that a rotten proof is not sent | A pressed member now offers its recounts, the juror chooses among loud holders, and a new jury is offered what it was sent. The same cases show that, with requests added | |

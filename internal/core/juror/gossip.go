@@ -20,17 +20,9 @@ type teller struct {
 	circle []roster.ID
 	next   int
 	untold [params.TellTicks][]news // this tick's first
-	// Loud proofs are fetched apart. They are many and come late, and so make every neighbour distrusted.
-	quietFetcher, loudFetcher *gossip.Fetcher
-	// notices has what mates have announced in the last round trip. Its own copy is usually on its way, so only a proposal has that fetched.
-	notices []notice
-	hedgeAt time.Duration
-}
-
-type notice struct {
-	news
-	from roster.ID
-	came time.Duration
+	// No first proof is fetched behind a recount. Loud ones are many and come late, and so make every neighbour distrusted.
+	fetchers [loud + 1]*gossip.Fetcher
+	hedgeAt  time.Duration
 }
 
 type news struct {
@@ -41,16 +33,24 @@ type news struct {
 func newTeller(mates []roster.ID, random *rand.Rand) teller {
 	circle := slices.Clone(mates)
 	random.Shuffle(len(circle), func(a, b int) { circle[a], circle[b] = circle[b], circle[a] })
-	t := teller{circle: circle, quietFetcher: gossip.NewFetcher(gossip.Proofs), loudFetcher: gossip.NewFetcher(gossip.Proofs)}
-	t.quietFetcher.Widens = true
+	t := teller{circle: circle}
+	for of := range t.fetchers {
+		t.fetchers[of] = gossip.NewFetcher(gossip.Proofs)
+		t.fetchers[of].Widens = class(of) != loud
+	}
 	return t
 }
 
-func (t *teller) fetcher(loud bool) *gossip.Fetcher {
-	if loud {
-		return t.loudFetcher
+// note has a proof fetched from another juror, if it is wanted after a wait and has not been requested of a member.
+func (j *Juror) note(now role.Moment, from roster.ID, p point, isLoud bool, wait time.Duration) {
+	of := listing
+	if isLoud {
+		of = loud
+	} else if j.isRecount(p) {
+		of = recount
 	}
-	return t.quietFetcher
+	requested, _ := j.offers.get(p.key)
+	j.fetchers[of].Offered(from, gossip.Offer{Period: j.jury.Period, ID: p.name(), Since: max(now.Mono, requested.due) + wait})
 }
 
 func (t *teller) announce(c *openCase) {
@@ -99,7 +99,7 @@ func (j *Juror) TakeGossip(now role.Moment, from roster.ID, m wire.Message) (out
 	for _, id := range gossip.IDs(m) {
 		p := named(id)
 		if m.Kind == wire.Announce && j.wants(now, p, m.Loud) {
-			j.notices = append(j.notices, notice{news{id, m.Loud}, from, now.Mono})
+			j.note(now, from, p, m.Loud, j.grace(now, p))
 		} else if c := j.cases[p.key]; m.Kind == wire.Fetch && c != nil {
 			shown := c.highest
 			if c.first != nil && p.count <= c.first.count {
@@ -124,12 +124,26 @@ func (j *Juror) wants(now role.Moment, p point, loud bool) bool {
 	case j.knows(p):
 		return j.linked && !loud && !j.isRecount(p) && j.outbid(now, p.key)
 	case j.linked:
-		return j.candidates[p.key] == nil || !now.Pressed
+		return (j.candidates[p.key] == nil || !now.Pressed) && !(j.isRecount(p) && j.swamped(now))
 	}
-	return !j.isRecount(p) && j.candidates[p.key] == nil
+	return j.candidates[p.key] == nil && !j.isRecount(p)
 }
 
-// askProposer has a proof fetched from its proposer, unless a mate brings it first.
+// demand takes an entry of a proposal. If the juror has the proof, it sees that its mates know. If not, it sends for it.
+func (j *Juror) demand(now role.Moment, p point, rank int, loud bool) {
+	if !j.supports(p) {
+		d, _ := j.demands.get(p.key)
+		j.demands.put(p.key, demand{now.Mono + params.BallotLife, d.ranks | 1<<rank})
+		j.summon(now, j.candidates[p.key])
+		j.send(j.request(now, p)...)
+		j.askProposer(now, j.jury.Jurors[rank], p, loud)
+	} else if c := j.cases[p.key]; c != nil && c.announced < p.count && j.isRecount(p) {
+		c.announced = p.count
+		j.announce(c)
+	}
+}
+
+// askProposer has a proof fetched from its proposer, unless a member or a mate brings it first.
 // The proposer cannot serve the whole jury, so a few seats of each committee go well before the rest.
 func (j *Juror) askProposer(now role.Moment, proposer roster.ID, p point, loud bool) {
 	const firstSeats = 4
@@ -140,48 +154,41 @@ func (j *Juror) askProposer(now role.Moment, proposer roster.ID, p point, loud b
 	if (p.lot()/2+uint64(j.seat.Router.Place.Seat))%uint64(1+len(j.circle)) >= firstSeats {
 		wait += 2 * trip(now)
 	}
-	j.fetcher(loud).Offered(proposer, gossip.Offer{Period: j.jury.Period, ID: p.name(), Since: now.Mono + wait})
+	j.note(now, proposer, p, loud, wait)
 }
 
-func (j *Juror) fetch(now role.Moment) {
-	many := len(j.notices) > params.MaxOffers
-	j.notices = slices.DeleteFunc(j.notices, func(n notice) bool {
-		ripe := many || now.Mono >= n.came+j.grace(now, n) || j.demanded(now, named(n.name).key)
-		if ripe {
-			j.fetcher(n.loud).Offered(n.from, gossip.Offer{Period: j.jury.Period, ID: n.name, Since: now.Mono})
-		}
-		return ripe
-	})
-	for _, loud := range []bool{false, true} {
+// gather ends a tick. It fetches what is wanted of what has been announced, and announces what is new.
+func (j *Juror) gather(now role.Moment) {
+	j.demands.age(int64(now.Mono), int64(params.Lag+params.BallotLife))
+	for of, f := range j.fetchers {
 		wanted := func(o gossip.Offer) bool {
-			return now.Mono-o.Since <= params.BallotLife && j.wants(now, named(o.ID), loud)
+			return now.Mono-o.Since <= params.BallotLife && j.wants(now, named(o.ID), class(of) == loud)
 		}
-		for _, m := range j.fetcher(loud).Tick(now.Mono, now.Stretch(now.RoundTrip), wanted) {
-			m.Loud = loud
+		for _, m := range f.Tick(now.Mono, now.Stretch(now.RoundTrip), wanted) {
+			m.Loud = class(of) == loud
 			j.send(m)
 		}
 	}
+	j.hedge(now)
+	j.tell()
 }
 
-// hedge asks two more mates in each round trip for the last proofs that a proposal lacks, whatever they have announced.
-// A ballot waits for nearly every voter's slowest fetch, and on full machines some mates take seconds.
+// hedge asks two more mates in each round trip for the last proofs that proposals lack, whatever they have announced.
+// A ballot waits for nearly every voter's slowest fetch, and on full lines some mates take seconds.
 func (j *Juror) hedge(now role.Moment) {
-	if now.Mono < j.hedgeAt {
-		return
-	}
 	var names []gossip.ID
 	for _, h := range j.heard {
-		if h.loud || h.rank >= params.Proposers || now.Mono < h.began+now.RoundTrip+params.Tick {
+		if h.loud || h.rank >= params.Proposers || now.Mono < max(j.hedgeAt, h.began+now.RoundTrip+params.Tick) {
 			continue
 		}
 		had := len(names)
 		for _, p := range h.points[h.supported:] {
-			if len(names) <= params.FetchWindow && !j.supports(p) && j.candidates[p.key] == nil {
-				names = append(names, p.name())
+			if o, _ := j.offers.get(p.key); !j.supports(p) && j.candidates[p.key] == nil && o.due <= now.Mono {
+				if names = append(names, p.name()); len(names) > params.FetchWindow {
+					names = names[:had]
+					break
+				}
 			}
-		}
-		if len(names) > params.FetchWindow {
-			names = names[:had]
 		}
 	}
 	if len(names) > 0 {
@@ -190,13 +197,13 @@ func (j *Juror) hedge(now role.Moment) {
 	}
 }
 
-// grace is how long a notice waits. A listing waits for whatever the lead does.
-func (j *Juror) grace(now role.Moment, n notice) time.Duration {
+// grace is how long an announced proof is left to come by the juror's own path. A listing waits for whatever the lead does.
+func (j *Juror) grace(now role.Moment, p point) time.Duration {
 	switch {
-	case j.isRecount(named(n.name)): // It is lazy on its path.
-		return j.gathering(now, recount) / 2
-	case j.rank == j.lead:
+	case j.demanded(now, p.key), j.rank == j.lead && !j.isRecount(p):
 		return 0
+	case j.isRecount(p): // It is lazy on its path.
+		return j.gathering(now, recount) / 2
 	}
-	return trip(now)
+	return min(now.RoundTrip, params.Beat(1)) // By then it may be proposed.
 }

@@ -17,9 +17,9 @@ import (
 type lobby struct {
 	firsts, recounts intake           // so that neither crowds the other out
 	candidates       map[key]*exhibit // the best of those that wait
+	offers           lately[key, offer]
 	demands          lately[key, demand]
 	summoned         []*exhibit                    // the candidates that are demanded
-	spared           flow.FIFO[*exhibit]           // those of them that are in no queue
 	leniency         flow.Bucket                   // for those that are no news
 	overdrafts       [params.Proposers]flow.Bucket // by rank
 	// justListed has the items of whose listing the proposer of an open ballot may not have known.
@@ -98,8 +98,9 @@ func (j *Juror) TakeProof(now role.Moment, from roster.ID, m wire.Message, proof
 	entry := j.seat.Rules.EntryOf(proof)
 	p, holders := pointOf(j.jury.Epoch, entry), j.seat.Rules.Payers(proof)
 	if !m.Routed {
-		j.quietFetcher.Got(from, p.name())
-		j.loudFetcher.Got(from, p.name())
+		for _, f := range j.fetchers {
+			f.Got(from, p.name())
+		}
 	}
 	wanted := j.isNews(p, entry) || j.demanded(now, p.key) && !j.supports(p) || j.undercuts(now, p.key, holders)
 	if wanted && j.hears(proof.Item) {
@@ -114,10 +115,8 @@ func (j *Juror) queue(now role.Moment, x *exhibit) {
 		j.summon(now, x)
 	}
 	for _, dropped := range x.intake.queue.Push(x.price(now), x.lot(), x, x.bytes) {
-		if dropped.taken || !dropped.summoned {
+		if !dropped.summoned || len(j.summoned) > rules.MaxEntries {
 			j.withdraw(dropped)
-		} else if j.spared.Push(dropped); j.spared.Len() > rules.MaxEntries {
-			j.withdraw(j.spared.Pop())
 		}
 	}
 }
@@ -131,12 +130,6 @@ func (l *lobby) withdraw(x *exhibit) {
 func (l *lobby) demanded(now role.Moment, k key) bool {
 	d, found := l.demands.get(k)
 	return found && !expired(now, d.until)
-}
-
-func (l *lobby) demand(now role.Moment, k key, rank int) {
-	d, _ := l.demands.get(k)
-	l.demands.put(k, demand{now.Mono + params.BallotLife, d.ranks | 1<<rank})
-	l.summon(now, l.candidates[k])
 }
 
 func (l *lobby) summon(now role.Moment, x *exhibit) {

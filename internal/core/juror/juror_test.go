@@ -101,6 +101,8 @@ func (s *stage) Tick() (lines []string) {
 			if !s.Seat.Router.IsMate(m.To) || s.showsMates {
 				sent.Add("fetch from rank", rank)
 			}
+		case wire.Request:
+			sent.Add("requests item", roletest.Number(evidence.ReadItem(wire.NewReader(m.Body))))
 		case wire.Proposal:
 			s.own = rulestest.Must(rules.ReadProposal(m.Period, m.Body))
 			what := describe(s.own.Entries)

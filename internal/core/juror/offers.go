@@ -1,7 +1,11 @@
 package juror
 
+// A voter sends for an offered recount only when a proposal names it. So however many wait, a jury
+// receives and verifies those that it is about to certify, and at the speed of its ballots.
+
 import (
 	"slices"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
@@ -11,7 +15,33 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// TakeOffer returns a request for an offered proof, if that would be news and would get a place in its queue.
+// An offer has the request that would bring a proof, or once that has gone, by when the proof should come.
+type offer struct {
+	request *wire.Message
+	count   int32
+	due     time.Duration
+}
+
+// request returns the request for a proof that has been offered, once.
+func (j *Juror) request(now role.Moment, p point) []wire.Message {
+	o, _ := j.offers.get(p.key)
+	if o.request == nil || o.count < p.count {
+		return nil
+	}
+	if o.due == 0 || o.due+params.BallotLife < now.Mono { // Or a liar's offers could keep it waiting.
+		o.due = now.Mono + time.Duration(1+j.seat.Sizes().Hops)*trip(now)
+	}
+	j.offers.put(p.key, offer{due: o.due})
+	return []wire.Message{*o.request}
+}
+
+// awaited returns from when other jurors may be asked for a proof.
+func (j *Juror) awaited(now role.Moment, k key) time.Duration {
+	o, _ := j.offers.get(k)
+	return max(now.Mono, o.due)
+}
+
+// TakeOffer notes an offered proof that would be news, and returns a request if the juror needs it now.
 // The offer may be false, so the proof is judged afresh when it comes.
 func (j *Juror) TakeOffer(now role.Moment, m wire.Message, o rules.Offer) (out []wire.Message) {
 	p, holders, body := pointOf(j.jury.Epoch, o.Entry), o.Holders, o.Item.Pack(nil)
@@ -31,12 +61,19 @@ func (j *Juror) TakeOffer(now role.Moment, m wire.Message, o rules.Offer) (out [
 	switch price := in.ration.Price(now.Mono, holders); {
 	case !news && !j.undercuts(now, p.key, holders):
 	case waiting != nil && waiting.price(now) <= price && (waiting.count >= p.count && !o.Choice || waiting.intake == in && o.Choice):
-	case j.swamped(now) && j.records[p.key].listed > 0 && !j.demanded(now, p.key):
 	case o.Choice && !in.ration.Admits(now.Mono, price):
-	case j.demanded(now, p.key) || in.queue.WouldKeep(price, p.lot(), waitingBytes(len(holders)*evidence.Bytes)):
-		out = append(out, wire.Message{Kind: wire.Request, Period: m.Period, Body: body, Loud: m.Loud}.Along(m.Path, j.seat.Self, m.Origin))
+	default:
+		request := wire.Message{Kind: wire.Request, Period: m.Period, Body: body, Loud: m.Loud}.Along(m.Path, j.seat.Self, m.Origin)
+		last, _ := j.offers.get(p.key)
+		j.offers.put(p.key, offer{&request, p.count, last.due})
+		j.offers.limit(params.MaxOffers)
+		// A choice is a second try, so perhaps no proposer has the recount.
+		early := j.records[p.key].listed == 0 || !j.stuck && (j.linked || o.Choice && !now.Pressed)
+		if j.demanded(now, p.key) || early && in.queue.WouldKeep(price, p.lot(), waitingBytes(len(holders)*evidence.Bytes)) {
+			return j.request(now, p)
+		}
 	}
-	return out
+	return nil
 }
 
 // quietest returns as many holders as a listing takes. For a recount it returns all that are quiet, with as many others as those can pay for.

@@ -56,6 +56,9 @@ func (s *stage) Tick() (lines []string) {
 		if m.Kind == wire.Offer {
 			o := rulestest.Must(network.ReadOffer(m))
 			lines = append(lines, fmt.Sprintf("offer of item %d: %d holders in epoch %d", roletest.Number(o.Item), o.Count, o.CountedIn))
+			if m.Epoch != o.CountedIn {
+				lines[len(lines)-1] += fmt.Sprintf(", for the jury of epoch %d", m.Epoch)
+			}
 			s.sent = sent
 			continue
 		}
@@ -95,9 +98,14 @@ func (s *stage) junk(c *transcript.Command) {
 	}
 }
 
-// request ITEM comes from the first juror that was sent anything, or from peer=N.
+// request ITEM comes from the first juror that was sent anything, or from peer=N. It may choose holders=LIST.
 func (s *stage) request(c *transcript.Command) {
-	m := wire.Message{Kind: wire.Request, Body: roletest.Item(c.Int("1", 0)).Pack(nil)}
+	m := wire.Message{Kind: wire.Request, Period: s.sent[0].Period, Body: roletest.Item(c.Int("1", 0)).Pack(nil)}
+	var chosen []roster.ID
+	for _, holder := range c.Ints("holders") {
+		chosen = append(chosen, roster.ID(holder))
+	}
+	m.Body = rules.AppendHolders(m.Body, chosen)
 	proofs, _ := s.p.TakeRequest(m.Along(s.sent[0].Path, roster.ID(c.Int("peer", int(s.sent[0].To))), s.Seat.Self))
 	for _, proof := range proofs {
 		c.Printf("%v of %s", proof.Kind, roletest.Describe(rulestest.Must(network.ReadProof(proof)).Reports))

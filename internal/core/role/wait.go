@@ -21,6 +21,9 @@ func (s Seat) Wait(now Moment, length time.Duration) Wait {
 	return Wait{now.Progress() + length, now.Mono + max(length, (length+s.EpochLength())/2)}
 }
 
+// Until returns one that ends at a time of the monotonic clock.
+func Until(mono time.Duration) Wait { return Wait{mono, mono} }
+
 // Over says whether the wait has ended.
 func (w Wait) Over(now Moment) bool { return now.Progress() >= w.progress || now.Mono >= w.mono }
 

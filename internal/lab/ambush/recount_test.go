@@ -122,3 +122,32 @@ func TestAJuryWorksOffABacklogOfRecounts(t *testing.T) {
 		t.Errorf("there are only %d campaigns", campaigns)
 	}
 }
+
+// No proposal of entries is heard until the third epoch, while an item waits for its listing and many for their counts.
+func TestLateJuriesAreNotEachSentTheBacklogOfRecounts(t *testing.T) {
+	const campaigns, holders, epoch = 200, 6, 20 * time.Second
+	w := newTown(t, 48, epoch)
+	var items []evidence.Item
+	for i := range campaigns {
+		items = append(items, w.item(evidence.Stamp))
+		w.deliver(items[i], w.Roster.IDs()[i*holders%w.Roster.Len():][:holders]...)
+	}
+	w.await("the listings", 3*time.Second, func() bool {
+		return !slices.ContainsFunc(items, func(item evidence.Item) bool { return w.count(item) == 0 })
+	})
+	stall := w.Drop(scene.Proposals, scene.If(func(_, _ roster.ID, m wire.Message) bool {
+		return !rulestest.Must(rules.ReadProposal(m.Period, m.Body)).IsPulse()
+	}))
+	sent := map[uint64]int{}
+	w.Watch(scene.Recounts, scene.Arriving).Do(func(_, _ roster.ID, m wire.Message) { sent[m.Epoch]++ })
+	w.deliver(w.item(evidence.Stamp), w.Roster.IDs()[:4]...)
+	w.run(2*epoch + 5*time.Second - w.elapsed)
+	stall.Lift()
+	w.await("every count", epoch/2, func() bool {
+		return !slices.ContainsFunc(items, func(item evidence.Item) bool { return w.count(item) < holders })
+	})
+	idle, last := sent[2]/len(w.jury.Jurors), sent[3]/len(w.jury.Jurors)
+	if t.Logf("the mean juror was sent %d recounts in the second epoch, and %d in the third", idle, last); idle > campaigns/4 || last > campaigns*5/4 {
+		t.Errorf("there are only %d campaigns, and none was counted in the second", campaigns)
+	}
+}
