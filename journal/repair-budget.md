@@ -33,7 +33,7 @@ At first (`75960355`) that made a report at the end of a long shelf come ten tim
 ## What failed, and wrong guesses
 
 - **Remembering no failed committee.** `TestOneSoundCommitteeSavesEveryReport` needs a holder to learn.
-- **Equal turns.** Liars can give sweeps and passing on work without end. Among 1,000 peers, the probes after a receipt then fell behind (`TestLiarsWhoSayThatEverySumDiffersPutOffNoProbeAfterAReceipt`). Chores now have weights.
+- **Equal turns.** Liars can give sweeps and passing on work without end. Among 2,500 peers, the probes after a receipt then fell behind (`TestLiarsWhoSayThatEverySumDiffersPutOffNoProbeAfterAReceipt`). Chores now have weights.
 - **The 10 kB/s of retries after that cut may hardly have been retries.** A calm `siege` among 147 has as much: the liars send three quarters of their forgeries as Retries or Copies, and those are counted before a ban drops them.
 
 **The price.** While liars keep every other chore busy, a member passes on about 20 reports a second, where it could pass 112. Each seat takes them in another order.
