@@ -23,7 +23,7 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// A second of a holder, with epochs of 20 s. Each report has a receipt of its own, after 1 to 4 s.
+// A second of a holder, with epochs of 20 s. Each report has a receipt of its own, after 1 to 4 s, and one in ten has another.
 // The links that its probes cross are as many as the probes that the mean peer receives.
 func BenchmarkAHoldersSecond(b *testing.B) {
 	g := &genesis.Genesis{Start: rulestest.Start, Epoch: 20 * time.Second, Policy: genesis.Policy{Schemes: []string{"claim"}}}
@@ -47,6 +47,9 @@ func BenchmarkAHoldersSecond(b *testing.B) {
 					home := w.Assign(mail[0].Item).Home
 					receipt := w.Receipts(rulestest.Must(rules.NewBatch(mail)), now.Epoch, home, w.Layout.Majority(home))[0]
 					coming.Set(now.Mono+time.Second+time.Duration(random.Int64N(int64(3*time.Second))), receipt)
+					if random.IntN(10) == 0 {
+						coming.Set(now.Mono+3*time.Second, receipt)
+					}
 				}
 				began := time.Now()
 				for _, report := range mail {

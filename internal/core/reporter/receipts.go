@@ -14,10 +14,12 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// A stack is the receipts that wait to be checked together. None does for a report that a client waits for, or that is late.
+// A stack is the receipts that wait to be checked together. None does for a report that a client waits for, or that is late in calm.
 type stack struct {
 	receipts []rules.Receipt
 	blames   []func()
+	// rivals take further receipts for the same reports, once those have been checked. Each is a repeat, unless the first was false.
+	rivals []func()
 	// checks lets a peer with little mail check each receipt as it comes.
 	checks flow.Bucket
 	// A forgery in the stack puts off a retry, and has all checked twice. So after one, none is stacked until waryUntil.
@@ -60,20 +62,24 @@ func (r *Reporter) awaits(now role.Moment, receipt rules.Receipt) (news bool) {
 
 // TakeReceipt says whether a receipt is news. If so it is checked, now or in a later call, which calls blame if it is false.
 func (r *Reporter) TakeReceipt(now role.Moment, receipt rules.Receipt, blame func()) (news bool) {
-	s := &r.stack
+	s, isRival := &r.stack, false
+	urgent := now.Mono < s.waryUntil || len(receipt.Signatures) > r.seat.Rules.Layout.Paths()
 	for a := range r.ends(receipt) {
-		if a.stacked { // Either this one is a repeat, or that one is false.
-			r.checkStack(now)
-		}
+		isRival, urgent = isRival || a.stacked, urgent || a.awaited || a.asks > 0 && !now.Pressed
+	}
+	if isRival && !urgent && len(s.rivals) < 2*len(s.receipts) {
+		s.rivals = append(s.rivals, func() { r.TakeReceipt(r.now, receipt, blame) })
+		return false
+	}
+	if isRival {
+		r.checkStack(now)
 	}
 	if !r.awaits(now, receipt) {
 		return false
 	}
-	for a := range r.ends(receipt) {
-		if a.awaited || a.asks > 0 || now.Mono < s.waryUntil || len(receipt.Signatures) > r.seat.Rules.Layout.Paths() {
-			r.check(now, []rules.Receipt{receipt}, blame)
-			return true
-		}
+	if urgent {
+		r.check(now, []rules.Receipt{receipt}, blame)
+		return true
 	}
 	for a := range r.ends(receipt) {
 		a.stacked = true
@@ -102,7 +108,11 @@ func (r *Reporter) checkStack(now role.Moment) {
 			a.stacked = false
 		}
 	}
-	s.receipts, s.blames = nil, nil
+	rivals := s.rivals
+	s.receipts, s.blames, s.rivals = nil, nil, nil
+	for _, take := range rivals {
+		take()
+	}
 }
 
 // check logs the true ones of some receipts.
