@@ -36,8 +36,9 @@ type pile struct {
 }
 
 func newUnchecked(hops int) unchecked {
-	empty := pile{checks: flow.NewBucket(float64(params.ChecksPerSecond*hops), params.CheckBurst)}
-	return unchecked{main: empty, firstTries: empty, others: empty}
+	perSecond := float64(params.ChecksPerSecond * hops)
+	distrusted := pile{checks: flow.NewBucket(perSecond/2, params.CheckBurst)}
+	return unchecked{main: pile{checks: flow.NewBucket(perSecond, params.CheckBurst)}, firstTries: distrusted, others: distrusted}
 }
 
 func (p *Peer) takeFiling(t *term, in incoming) (work params.Work, honest bool) {
