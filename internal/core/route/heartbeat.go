@@ -33,7 +33,14 @@ type hearing struct {
 // Heard says whether a neighbour has lately echoed a heartbeat.
 func (ls *Links) Heard(now time.Duration, id roster.ID) bool {
 	l := ls.links[id]
-	return l != nil && now <= l.heardUntil
+	return l != nil && now <= l.heardUntil+2*l.rest
+}
+
+// Rest sets whether a link that is up has fewer heartbeats. A Survey makes no allowance for that.
+func (ls *Links) Rest(id roster.ID, rests bool) {
+	if ls.links[id].rest = 0; rests {
+		ls.links[id].rest = params.LinkRest
+	}
 }
 
 // reading is the monotonic clock in milliseconds, from 1.

@@ -690,3 +690,21 @@ func TestAReportThatWasFiledAheadAsksForNoSecondReceipt(t *testing.T) {
 	w.restart(0)
 	w.run(10 * time.Second)
 }
+
+func TestAnOldVersionsLinksRestAndStillGiveTallies(t *testing.T) {
+	w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Links = 16 })
+	next := w.Next(3, func(d *roster.Draft) { d.Sizes = w.Roster.Sizes })
+	w.change(next)
+	item := w.claimAt(0)
+	w.run(25*time.Second - w.elapsed)
+	w.save(item, 0)
+	w.run(60*time.Second - w.elapsed)
+	former := slices.DeleteFunc(w.Layout.Neighbours(1), func(id roster.ID) bool { return slices.Contains(next.Layout.Neighbours(1), id) })
+	beats := map[roster.ID]int{}
+	w.Watch(scene.Heartbeats, scene.To(1)).Do(func(from, _ roster.ID, _ wire.Message) { beats[from]++ })
+	w.run(10 * time.Second)
+	if !slices.ContainsFunc(former, func(id roster.ID) bool { return beats[id] > 0 && beats[id] <= 5 }) {
+		t.Errorf("none of %v rests; in ten seconds the heartbeats were %v", former, beats)
+	}
+	w.wantHolder(1, item, 2, 0)
+}

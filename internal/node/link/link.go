@@ -55,8 +55,10 @@ const (
 	silenceTimeout = 3 * time.Second
 	// stallTimeout ends one whose other machine still acknowledges. That is slow and not cut off, and a handshake would make it slower.
 	stallTimeout = 15 * time.Second
-	// heartbeatEvery is about the longest for which we send nothing on a link. It is over the second between a peer's own heartbeats, or each would be sent twice.
+	// heartbeatEvery is about the longest for which we send nothing on a link that has no frames.
 	heartbeatEvery = 1200 * time.Millisecond
+	// afterFrame is that after a frame. It is over the longest time between a peer's own heartbeats, or each would be sent twice.
+	afterFrame = 2800 * time.Millisecond
 	// connectTimeout allows one repeated SYN, so that one goes out every second.
 	connectTimeout = 1900 * time.Millisecond
 	// handshakeTimeout is long because the other end may just be short of CPU,

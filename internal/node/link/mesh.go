@@ -282,7 +282,9 @@ func (m *Mesh) Send(to roster.ID, frame []byte) {
 }
 
 func (m *Mesh) send(n *neighbour, header uint32, frame []byte) {
-	n.conn.sentAt = m.polledAt
+	if n.conn.hereAt = m.polledAt.Add(heartbeatEvery); frame != nil {
+		n.conn.hereAt = m.polledAt.Add(afterFrame)
+	}
 	m.wrote(n, n.conn.send(&m.buffers, header, frame))
 }
 

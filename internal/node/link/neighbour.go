@@ -121,7 +121,7 @@ func (m *Mesh) keepAlive(n *neighbour, now time.Time) {
 	case silent >= stallTimeout, silent >= silenceTimeout && isCut(n.conn.socket.fd),
 		n.challenger != nil && max(silent, now.Sub(n.challengedAt)) >= silenceTimeout:
 		m.drop(n, errSilent)
-	case now.Sub(n.conn.sentAt) >= heartbeatEvery:
+	case !now.Before(n.conn.hereAt):
 		m.send(n, signalHere, nil)
 	}
 }
