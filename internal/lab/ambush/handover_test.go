@@ -692,7 +692,7 @@ func TestAReportThatWasFiledAheadAsksForNoSecondReceipt(t *testing.T) {
 }
 
 func TestAnOldVersionsLinksRestAndStillGiveTallies(t *testing.T) {
-	w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Links = 16 })
+	w := newTown(t, 48, 20*time.Second, func(s *roster.Sizes) { s.Links, s.JurySize, s.NarrowSize = 16, 12, 0 })
 	next := w.Next(3, func(d *roster.Draft) { d.Sizes = w.Roster.Sizes })
 	w.change(next)
 	item := w.claimAt(0)
