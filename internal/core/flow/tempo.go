@@ -94,9 +94,6 @@ func (m *Metronome) Crowded() bool { return m.crowding > 0 }
 // Starved says that ticks are late even at the slowest tempo.
 func (m *Metronome) Starved() bool { return m.Late > params.Tick }
 
-// Overdue says that a starved peer's next tick should have begun.
-func (m *Metronome) Overdue(now time.Duration) bool { return m.Starved() && now > m.tickedAt+m.asked }
-
 func (m *Metronome) stretch() float64 {
 	if m.Pressed() {
 		return params.MaxStretch

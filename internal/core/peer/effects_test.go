@@ -90,24 +90,28 @@ func TestACrowdedPeerDozesAndSyncsItsMailWithinTheGap(t *testing.T) {
 	}
 }
 
-func TestOnlyAStarvedPeersOverdueTickGoesBeforeMoreMail(t *testing.T) {
+// No neighbour answers, so the peer is soon stale.
+func TestOnlyAStarvedPeersTickGoesBeforeMoreMail(t *testing.T) {
 	for _, late := range []time.Duration{0, 2 * params.Tick} {
 		c := newCluster(seven)
 		check(t, c.until(c.nodes, c.fresh))
 		n := c.nodes[0]
-		for tick := range 20 {
+		for tick := range 100 {
 			effects := n.Tick(c.now(n))
 			c.perform(n, effects)
-			c.wall = c.wall.Add(params.Tick + effects.Rest + late + time.Millisecond)
 			for i := range peer.MailPerTurn {
-				if n.TickGoesFirst(c.now(n)) {
+				if n.TickGoesFirst() {
 					t.Fatalf("%v late, it takes only %d reports between two ticks", late, i)
 				}
 				check(t, c.observe(n, rulestest.Item(tick*peer.MailPerTurn+i)))
 			}
+			if first := n.TickGoesFirst(); first != (late > 0 && !c.fresh(n)) {
+				t.Fatalf("%v late, tick %d goes first: %v", late, tick, first)
+			}
+			c.wall = c.wall.Add(params.Tick + effects.Rest + late)
 		}
-		if first := n.TickGoesFirst(c.now(n)); first != (late > 0) {
-			t.Errorf("%v late, the tick goes first: %v", late, first)
+		if c.fresh(n) {
+			t.Error("setting up: it is not stale")
 		}
 	}
 }

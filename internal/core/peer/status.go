@@ -85,14 +85,19 @@ func (p *Peer) Status(now clock.Time) Status {
 			s.Silent = append(s.Silent, id)
 		}
 	}
-	for t := range p.seatedTerms {
-		s.HeldBack += t.reporter.HeldBack()
-	}
+	s.HeldBack = p.heldBack()
 	s.Pace, s.Tempo = math.Round(10*p.now.Pace.PerSecond())/10, math.Round(10*p.now.Tempo)/10
 	if own.seated() {
 		p.describeRoles(&s, own)
 	}
 	return s
+}
+
+func (p *Peer) heldBack() (reports int) {
+	for t := range p.seatedTerms {
+		reports += t.reporter.HeldBack()
+	}
+	return reports
 }
 
 func (p *Peer) describeRoles(s *Status, t *term) {

@@ -120,19 +120,22 @@ func (n *node) Deliver(mail []history.Item) (client.Results, error) {
 			sightings[i].Evidence = source.Stamp(w.signer, sightings[i].Item.Fingerprint(), n.id, sent)
 		}
 	}
-	for i, s := range sightings {
-		if i%peer.MailPerTurn == 0 {
-			if err := c.beginTurn(sightings[i:min(i+peer.MailPerTurn, len(mail))]); err != nil {
+	for from := 0; from < len(mail); from += peer.MailPerTurn {
+		turn := sightings[from:min(from+peer.MailPerTurn, len(mail))]
+		if err := c.await(func() bool { return !c.machine.TickGoesFirst() }); err != nil {
+			return client.Results{}, err
+		}
+		refusal := c.observe(turn, results[from:])
+		if err := c.spend(times(len(turn), priceObservation)); err != nil {
+			return client.Results{}, err
+		}
+		if errors.Is(refusal, peer.ErrHeld) {
+			held = true
+		} else if refusal != nil { // The rest has been read all the same.
+			if err := c.spend(times(len(mail)-from-len(turn), priceObservation)); err != nil {
 				return client.Results{}, err
 			}
-		}
-		results[i].ReportEpoch, err = c.machine.Observe(c.now(), s.Item, s.Evidence)
-		if errors.Is(err, peer.ErrHeld) {
-			held = true
-		} else if errors.Is(err, peer.ErrNoEpoch) || errors.Is(err, peer.ErrOverloaded) || errors.Is(err, peer.ErrDisk) {
-			return client.Results{}, c.refuse(err)
-		} else if err != nil {
-			results[i].Error = err.Error()
+			return client.Results{}, c.refuse(refusal)
 		}
 	}
 	if held {
@@ -149,18 +152,22 @@ func (n *node) Deliver(mail []history.Item) (client.Results, error) {
 
 func isClaim(r evidence.Report) bool { return r.Item.Scheme() != evidence.Stamp }
 
-// beginTurn waits as package api does. A turn has the peer to itself.
-func (c call) beginTurn(sightings []evidence.Report) error {
-	if err := c.await(func() bool { return !c.inTurn && !c.machine.TickGoesFirst(c.now()) }); err != nil {
-		return err
-	}
-	c.inTurn = true
-	err := c.spend(times(len(sightings), priceObservation))
-	c.inTurn = false
-	if stamps := slices.DeleteFunc(slices.Clone(sightings), isClaim); err == nil && len(stamps) > 1 {
+// observe gives the peer one turn's mail, as package api does.
+func (c call) observe(turn []evidence.Report, results []client.Result) (held error) {
+	if stamps := slices.DeleteFunc(slices.Clone(turn), isClaim); len(stamps) > 1 {
 		c.machine.Expect(c.now(), stamps)
 	}
-	return err
+	for i, s := range turn {
+		var err error
+		if results[i].ReportEpoch, err = c.machine.Observe(c.now(), s.Item, s.Evidence); errors.Is(err, peer.ErrHeld) {
+			held = err
+		} else if errors.Is(err, peer.ErrNoEpoch) || errors.Is(err, peer.ErrOverloaded) || errors.Is(err, peer.ErrDisk) {
+			return err
+		} else if err != nil {
+			results[i].Error = err.Error()
+		}
+	}
+	return held
 }
 
 func (c call) awaitDurable() error {
