@@ -67,12 +67,26 @@ func (w *window) admit(now time.Duration, m *wire.Message) bool {
 		w.queued = 0
 		return true
 	}
+	if keepsCurrent(m) && w.flying < w.size+2*params.LeastWindow {
+		w.fly(m)
+		return true
+	}
 	p := parcel{*m, now}
 	if p.Routed { // Its body may only be lent.
 		p.Body = bytes.Clone(p.Body)
 	}
 	share, _ := shareOf(p.Message)
 	w.dropped += uint64(len(w.waiting.Push(share, p, flow.Overhead+len(p.Body))))
+	return false
+}
+
+// keepsCurrent says whether a message is short, and may be a step towards a head or a pulse. Those have a little more room: a head takes
+// six hops, and would otherwise wait for an echo on each.
+func keepsCurrent(m *wire.Message) bool {
+	switch m.Kind {
+	case wire.Head, wire.HeadVotes, wire.Proposal, wire.Vote, wire.Update:
+		return !m.Loud && len(m.Body) <= params.LeastWindow/4
+	}
 	return false
 }
 
