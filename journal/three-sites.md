@@ -31,6 +31,9 @@ The sixth cluster's later runs had no question written first. They replayed the 
 **Seventh cluster: two networks of 1,000 peers on 14 machines each, with packets of 1,500 bytes.** Peers now slow their tempo before their mail, repair within a budget, keep slow links, and file mail ahead of a roster change.
 One machine has no distance, loss or tunnels, and its peers have under half as many links to change. Do a roster change and a cut site still tip 1,000 peers over? Does a loss of power still lose items? Is p99 under 2 s?
 
+**Eighth cluster: the same, and one machine for the checker.** In the seventh, a second roster change still overloaded the network, recounts held listings up after a cut, and the jury stalled under `peak`.
+Each has had a fix since, and the simulator showed only the second. Are they mended? Only if so, 70 machines: do 5,000 peers fit 560 cores?
+
 ## Every run
 
 They are on 112 cores unless the row says otherwise, and faults are under `siege`. [The summaries](three-sites.jsonl) have the rest. No run broke `not_listed`, `saved`, `once` or `epoch`.

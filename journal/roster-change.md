@@ -1,0 +1,60 @@
+# What a roster change and a restart cost
+
+## The problem
+
+Among 1,000 peers on machines that were 58% busy, `rosters` left 13,074 items [never listed](three-sites.md). And after a loss of power, a holder took its mail up to 20 s after it was back.
+
+We sampled every node every few seconds, and found four costs in a change. E is the new version's first epoch.
+
+| when | what | how much |
+|---|---|---|
+| the start of E − 1 | every peer dialled some 66 new neighbours at once, from both ends | about 2 ms for each end of a link, on the rented machines |
+| the start of E | every holder sent a whole epoch's mail again, at once, and got new receipts | 20 s of mail in under one; 300 s with real epochs |
+| E and E + 1 | the old home and twin each handed every report over 20 times, and verified it first | 280 reports a second at each member |
+| until E + 6 | each version's links had a frame a second, and its jury made pulses | about 90 frames a second, where a peer had 180 |
+
+Reading a roster and its keys was our first guess. It did not show in any profile: vote keys stay decoded from one version to the next.
+
+## Options for the last epoch's reports
+
+They must meet those of E, so something is sent twice.
+
+| option | why not, or what it gave |
+|---|---|
+| Spread the second sending over E | An item whose holders straddle the change would wait for up to an epoch. Not built |
+| Send E's reports back to the old committees, as drawn claims are | It is naturally spread, and needs no handover. But after an exodus the old jury lists nothing. Not built |
+| Only the handover, or only for items with two holders | It saves up to four fifths. Members that leave hand nothing over, and the second needs a way to pull. Not built |
+| **File each report under both versions as it comes** | Drawn claims did so already, so this removed a condition |
+
+The old version's receipt serves for both. Since the holder has then made 24 tries, the handover falls from 40 to 8, unless the version came late. A late one's backlog comes out of the repair budget.
+
+## What each gained
+
+`TestARosterChangeMakesNoBurstOfWork` simulates 66 peers under `siege`. These are multiples of a calm epoch's costs.
+
+| | worst 2 s: CPU | bytes | during E − 1: CPU | bytes |
+|---|--:|--:|--:|--:|
+| before | 2.5 | 3.3 | 1.1 | 1.0 |
+| filing ahead, the thin handover, and spread dials | 1.5 | 1.6 | 1.2 | 1.6 |
+
+Those three were not measured apart. So the work is spread, and one epoch still costs a fifth more. On real processes it was nearer a third.
+
+With 112 real processes on eight cores, 58% busy, `rosters` had a p99 of 10.2 s at `4feafa16`, and 4.6 s with them. Each is one run. With 147, which was 85% busy, `a4c60e4b` had broken `listed` 1,934 times.
+
+Among 1,000 in three sites that was not enough. One run of two got through the first change, and neither through the second, two epochs later, when three versions are open.
+From about 350 frames a second for each peer, TCP sent 3 to 8% of its segments again, against 0.3%. We take that to be the tunnels' limit. So the links of a version that carries no mail now have a heartbeat every 2.5 s.
+
+## Wrong turns
+
+- We first gave receipts ahead of the version. Members then doubted their disks for longer after an outage, and two scenes failed.
+- We first gave no second receipt at all. `TestRosterChangesUnderLoad` shows that a client who asks about E is owed one of E's roster, so asking now fetches it.
+- Keys were compared as pointers, and a node reads its own again with each version. The simulator does not, so only real processes showed the burst of receipts.
+- Signing undated claims from one stack, and not three queues, saved 15 lines. A scene relies on the order, so we left it.
+
+## A restart
+
+Fourteen of 147 real peers came back after 8 s. Each used 770 ms of CPU in its first 5 s, against 230 in calm: 130 for the replay, about 60 for the memory that it took, 65 for fetched batches and 70 for handshakes.
+No part is large. But 71 peers need 39 core-seconds together, and their machine has three cores to spare.
+
+Mail was late for two reasons. The API's port opened only after the replay, so mail was refused, and came again with a later stamp. It now opens first, and calls wait.
+And a node answers 503 until it has an epoch, though it keeps the mail, and the lab's queue then sends only 16 letters at a time. That stays: an answer must have an epoch.
