@@ -13,6 +13,8 @@ func init() {
 	if len(os.Args) > 1 && os.Args[1] == "liar" {
 		thrift.Slacken()
 		thrift.Start()
+	} else if len(os.Args) > 1 && os.Args[1] == "liars" {
+		thrift.Slacken()
 	}
 }
 

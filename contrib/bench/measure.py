@@ -43,6 +43,7 @@ class Reading:
     cpu_s: float
     counters: dict[str, int]
     status: dict[str, Any]
+    peers: int = 1
 
 
 def cpu_seconds(pid: int) -> float:
@@ -61,6 +62,8 @@ def read_node(pid: int) -> Reading | None:
     """Returns None for a node that is down, or has no answer."""
     try:
         command = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+        if "liars" in command:
+            return Reading("liar", time.monotonic(), cpu_seconds(pid), {}, {}, sum(map(str.isdigit, command)))
         api = tomllib.loads(Path(command[command.index("--dir") + 1], "node.toml").read_text())["api"]
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{api}/v1/status", timeout=3) as answer:
             status = json.load(answer)
@@ -78,15 +81,16 @@ def read_all(lab: int) -> dict[int, Reading]:
 
 
 def rates(before: dict[int, Reading], after: dict[int, Reading], *roles: str) -> tuple[int, dict[str, float]]:
-    """Returns how many processes have some roles, and the mean of each of their counters, a second."""
+    """Returns how many peers have some roles, and the mean of each of their counters, a second."""
     pids = [pid for pid, r in after.items() if r.role in roles and pid in before]
+    peers = sum(after[pid].peers for pid in pids)
     means: dict[str, float] = {}
     for pid in pids:
         first, last = before[pid], after[pid]
         rises = {name: n - first.counters.get(name, 0) for name, n in last.counters.items()}
         for name, rise in (rises | {"cpu": last.cpu_s - first.cpu_s}).items():
-            means[name] = means.get(name, 0) + rise / (last.at - first.at) / len(pids)
-    return len(pids), means
+            means[name] = means.get(name, 0) + rise / (last.at - first.at) / peers
+    return peers, means
 
 
 def describe_roles(before: dict[int, Reading], after: dict[int, Reading]) -> str:
@@ -183,6 +187,7 @@ def play(options: argparse.Namespace, folder: Path) -> int:
         print(describe_kinds(before, after))
     if after and options.profile:
         profile = stacks.Profile(samples, PROFILE_S, {pid: r.role for pid, r in after.items()})
+        profile.processes["liar"] = rates(before, after, "liar")[0]
         for wanted in options.profile:
             print(profile.describe(*wanted.split(":")))
     return 0 if options.no_audit and summaries else lab.returncode

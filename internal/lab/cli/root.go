@@ -17,6 +17,6 @@ func Main() int {
 		checkCommand(),
 		compareCommand(),
 		scoreCommand(),
-		liarCommand(),
+		liarCommand(), liarsCommand(),
 	)
 }

@@ -4,14 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+
+	liars "tallyfold.org/tallyfold/internal/lab/liar/process"
 )
 
 // Kill ends node i with SIGKILL, and returns once it is gone.
 func (c *Cluster) Kill(i int) error {
-	return c.onNode(i, func(n *node) error {
-		n.kill()
-		return nil
-	})
+	return c.onNode(i, (*node).kill)
 }
 
 // Restart starts node i again, after killing it if it runs. It does not wait
@@ -27,12 +26,12 @@ func (c *Cluster) Wipe(i int) error {
 
 // Pause freezes node i with SIGSTOP, if it runs.
 func (c *Cluster) Pause(i int) error {
-	return c.onNode(i, func(n *node) error { return n.signal(syscall.SIGSTOP) })
+	return c.onNode(i, func(n *node) error { return n.signal(syscall.SIGSTOP, liars.Pause) })
 }
 
 // Resume undoes Pause.
 func (c *Cluster) Resume(i int) error {
-	return c.onNode(i, func(n *node) error { return n.signal(syscall.SIGCONT) })
+	return c.onNode(i, func(n *node) error { return n.signal(syscall.SIGCONT, liars.Resume) })
 }
 
 // onNode does the same to a node and to its twin.

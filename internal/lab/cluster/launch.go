@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	liars "tallyfold.org/tallyfold/internal/lab/liar/process"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
@@ -60,6 +61,11 @@ func (c *Cluster) launch(ctx context.Context, h trace.Header, bin string) (err e
 	}
 	c.usage = newTrafficMeter(c.layout)
 	c.onClose(c.retireNodes)
+	if c.options.HostLiars && liars.MayHost() {
+		if err := c.startLiarHosts(bin, h.Liars); err != nil {
+			return err
+		}
+	}
 
 	for n := range c.localNodes {
 		if err := errors.Join(context.Cause(ctx), n.restart(keepDisk)); err != nil {
@@ -83,7 +89,10 @@ func (c *Cluster) retireNodes() error {
 		n.retire()
 	}
 	for n := range c.programs {
-		n.kill()
+		_ = n.kill() // It fails only for a liar whose host has gone.
+	}
+	for _, h := range c.liarHosts {
+		h.Close()
 	}
 	return nil
 }
@@ -96,7 +105,7 @@ func (c *Cluster) awaitReady(ctx context.Context, o Options) error {
 
 	for n := range c.localNodes {
 		api := client.New(c.API(n.number), via)
-		for why := ready(ctx, api, o); why != nil; why = ready(ctx, api, o) {
+		for why := n.ready(ctx, api, o); why != nil; why = n.ready(ctx, api, o) {
 			if err := errors.Join(context.Cause(ctx), c.Deaths()); err != nil {
 				return err
 			}
@@ -113,7 +122,10 @@ func (c *Cluster) awaitReady(ctx context.Context, o Options) error {
 }
 
 // ready says why a node is not, or returns nil.
-func ready(ctx context.Context, api *client.Client, o Options) error {
+func (n *node) ready(ctx context.Context, api *client.Client, o Options) error {
+	if n.host != nil {
+		return n.host.Ready(n.number)
+	}
 	status, err := api.Status(ctx)
 	switch {
 	case status.Stale:

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	liars "tallyfold.org/tallyfold/internal/lab/liar/process"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -22,6 +23,9 @@ type node struct {
 	dir, log string
 	command  []string
 	env      []string
+	input    io.ReadCloser
+	// host is set for a liar that has no process of its own.
+	host *liars.Remote
 
 	// vacant is set for a place that no newcomer has taken yet.
 	vacant atomic.Bool
@@ -54,7 +58,9 @@ const keepDisk, wipeDisk diskFate = false, true
 func (n *node) restart(disk diskFate) error {
 	n.turn.Lock()
 	defer n.turn.Unlock()
-	<-n.doom()
+	if err := n.stop(); err != nil {
+		return err
+	}
 	if disk == wipeDisk {
 		if err := os.RemoveAll(home.DataDir(n.dir)); err != nil {
 			return err
@@ -65,13 +71,16 @@ func (n *node) restart(disk diskFate) error {
 	if n.retired {
 		return errors.New("the cluster is closed")
 	}
+	if n.host != nil {
+		return n.host.Do(n.number, liars.Start)
+	}
 	log, err := os.OpenFile(n.log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
 	cmd := exec.Command(n.command[0], n.command[1:]...)
-	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), n.env...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.Env = n.input, log, log, append(os.Environ(), n.env...)
 	if err := startTethered(cmd); err != nil {
 		return fmt.Errorf("starting node %d: %w", n.number, err)
 	}
@@ -93,10 +102,18 @@ func (n *node) reap(cmd *exec.Cmd, p *process) {
 }
 
 // kill returns once the node is down.
-func (n *node) kill() {
+func (n *node) kill() error {
 	n.turn.Lock()
 	defer n.turn.Unlock()
+	return n.stop()
+}
+
+func (n *node) stop() error {
+	if n.host != nil {
+		return n.host.Do(n.number, liars.Kill)
+	}
 	<-n.doom()
+	return nil
 }
 
 // doom sends SIGKILL, and returns a channel that closes when the node is down.
@@ -122,7 +139,10 @@ func (n *node) retire() {
 }
 
 // signal does nothing to a node that is down.
-func (n *node) signal(s syscall.Signal) error {
+func (n *node) signal(s syscall.Signal, ifHosted liars.Verb) error {
+	if n.host != nil {
+		return n.host.Do(n.number, ifHosted)
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.process == nil {

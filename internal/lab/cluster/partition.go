@@ -97,7 +97,11 @@ func (c *Cluster) Partition(sides [][]int) error {
 	defer c.cutMu.Unlock()
 	switch {
 	case c.cutter != nil:
-		return c.cutter.Cut(sources)
+		err := c.cutter.Cut(sources)
+		for _, h := range c.liarHosts {
+			err = errors.Join(err, h.Cut(sides))
+		}
+		return err
 	case len(sides) == 0:
 		return nil
 	case c.layout.hosts > 1:

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"os"
 
+	liars "tallyfold.org/tallyfold/internal/lab/liar/process"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -33,14 +34,22 @@ func (c *Cluster) startTwin(n *node) error {
 		os.RemoveAll(n.twin.dir), // A resumed run has left one.
 		home.FoundNode(n.twin.dir, c.founded, n.number, c.layout.places[n.number].twin()),
 	)
+	if err == nil && n.host != nil {
+		err = n.host.Do(n.number, liars.Wire)
+	}
 	if err != nil {
 		return err
 	}
 	return n.twin.restart(keepDisk)
 }
 
-// programs visits every node of this machine, and every twin whether or not it has been started.
+// programs visits every node and host of liars of this machine, and every twin whether or not it has been started.
 func (c *Cluster) programs(yield func(*node) bool) {
+	for _, h := range c.liarHosts {
+		if !yield(h.program) {
+			return
+		}
+	}
 	for n := range c.localNodes {
 		if !yield(n) || n.twin != nil && !yield(n.twin) {
 			return

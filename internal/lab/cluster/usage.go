@@ -82,5 +82,8 @@ func (c *Cluster) CPU() (honest, liars time.Duration) {
 			liars += n.usage().CPU + n.twin.usage().CPU
 		}
 	}
+	for _, h := range c.liarHosts {
+		liars += h.program.usage().CPU
+	}
 	return honest, liars
 }

@@ -40,7 +40,7 @@ func (l *Liar) hearQuestion(p *plot, m wire.Message) bool {
 	reply.Via, reply.Detoured = m.Via, m.Detoured
 	l.postAlong(p, reply)
 	if count > 0 && l.reckless {
-		a.Reports = l.padded(p, q.Item, l.den.loot[q.Item], p.Sizes().Need)
+		a.Reports = l.padded(p, q.Item, l.den.lootOf(q.Item), p.Sizes().Need)
 		reply.Body = a.Pack()
 		l.postAlong(p, reply)
 	}

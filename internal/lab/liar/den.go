@@ -3,6 +3,7 @@ package liar
 import (
 	"bytes"
 	"slices"
+	"sync"
 
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -14,13 +15,16 @@ import (
 const maxLoot = 256
 
 // Den is what the liars share: their keys, their orders, and the true evidence
-// that they have come by. It is not safe for concurrent use.
+// that they have come by. Once all are enrolled, it is safe for concurrent use.
 type Den struct {
-	keys   []func() *sig.PrivateKey // by id; nil for the honest
+	keys []func() *sig.PrivateKey // by id; nil for the honest
+	// Publish tells the other copies of the den, which other processes have.
+	Publish func(evidence.Report)
+
+	mu sync.Mutex
+	// Their slices are only appended to.
 	orders []trace.Line
 	loot   map[evidence.Item][]evidence.Report
-	// Publish tells the other copies of the den, where each liar is a process.
-	Publish func(evidence.Report)
 }
 
 // NewDen returns a den with no members.
@@ -43,7 +47,23 @@ func (d *Den) EnrolLazily(id roster.ID, key func() *sig.PrivateKey) {
 }
 
 // Attack adds a trace's attack line to the orders. Liars read them on their next tick.
-func (d *Den) Attack(line trace.Line) { d.orders = append(d.orders, line) }
+func (d *Den) Attack(line trace.Line) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.orders = append(d.orders, line)
+}
+
+func (d *Den) ordersFrom(first int) []trace.Line {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.orders[first:]
+}
+
+func (d *Den) lootOf(item evidence.Item) []evidence.Report {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Clone(d.loot[item])
+}
 
 // Has says whether a peer is a liar.
 func (d *Den) Has(id roster.ID) bool { return int(id) < len(d.keys) && d.keys[id] != nil }
@@ -68,6 +88,8 @@ func (d *Den) share(r evidence.Report) {
 
 // Keep adds a true report to this copy of the den.
 func (d *Den) Keep(r evidence.Report) (news bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	same := func(o evidence.Report) bool { return bytes.Equal(o.Evidence, r.Evidence) }
 	if have := d.loot[r.Item]; len(have) >= maxLoot || slices.ContainsFunc(have, same) {
 		return false

@@ -43,8 +43,8 @@ func (p *plan) targets(attack string, among []roster.ID) []roster.ID {
 }
 
 func (l *Liar) readOrders() {
-	for ; l.plan.read < len(l.den.orders); l.plan.read++ {
-		if line := l.den.orders[l.plan.read]; slices.Contains(line.By, int(l.self)) {
+	for _, line := range l.den.ordersFrom(l.plan.read) {
+		if l.plan.read++; slices.Contains(line.By, int(l.self)) {
 			l.obey(line)
 		}
 	}

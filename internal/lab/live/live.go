@@ -59,7 +59,7 @@ func Run(ctx context.Context, o Options) (_ *history.History, err error) {
 	if o.Earlier != nil {
 		o.Cluster.Resume, o.Cluster.Start, o.Next = true, o.Earlier.Header.Start, readAhead(o)
 	}
-	o.Cluster.Vacancies = trace.MaxNewcomers
+	o.Cluster.Vacancies, o.Cluster.HostLiars = trace.MaxNewcomers, true
 	began := time.Now()
 	c, zero, err := start(ctx, o, place)
 	if c != nil {
@@ -177,6 +177,7 @@ func newNetwork(ctx context.Context, c *cluster.Cluster, zero time.Time, shared 
 func (n *network) connect(peer int) {
 	stamp := func(m history.Item) []byte { return attest(n.cluster, peer, m) }
 	n.nodes[peer] = newNode(n.ctx, n.cluster.API(peer), stamp, &n.entries)
+	n.nodes[peer].peer, n.nodes[peer].host = peer, n.cluster.LiarHost(peer)
 }
 
 func (n *network) Address(peer int) string { return n.cluster.Address(peer) }

@@ -13,6 +13,7 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/lab/cluster"
 	"tallyfold.org/tallyfold/internal/lab/history"
+	"tallyfold.org/tallyfold/internal/lab/liar/process"
 	"tallyfold.org/tallyfold/internal/lab/play"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -27,6 +28,10 @@ type node struct {
 	attest    func(history.Item) []byte
 	entries   *entryCache
 	received  odometer
+
+	peer int
+	// host is set for a liar that has no API. The player only delivers to those.
+	host *process.Remote
 }
 
 func newNode(ctx context.Context, url string, attest func(history.Item) []byte, entries *entryCache) *node {
@@ -44,6 +49,9 @@ func attest(c *cluster.Cluster, peer int, m history.Item) []byte {
 }
 
 func (n *node) Deliver(mail []history.Item) (client.Results, error) {
+	if n.host != nil {
+		return n.deliverToHost(mail)
+	}
 	observations := make([]client.Observation, len(mail))
 	for i, m := range mail {
 		observations[i] = client.Observation{Fingerprint: m.Fingerprint, Scheme: m.Scheme, Evidence: n.attest(m)}
@@ -53,6 +61,24 @@ func (n *node) Deliver(mail []history.Item) (client.Results, error) {
 		err = play.ErrNotListening
 	}
 	return results, err
+}
+
+func (n *node) deliverToHost(mail []history.Item) (client.Results, error) {
+	sightings := make([]evidence.Report, len(mail))
+	for i, m := range mail { // The trace's reader has checked them.
+		scheme, _ := evidence.ParseScheme(m.Scheme)
+		fingerprint, _ := hex.DecodeString(m.Fingerprint)
+		sightings[i].Item, _ = evidence.NewItem(scheme, fingerprint)
+		sightings[i].Evidence = n.attest(m)
+	}
+	epochs, err := n.host.Deliver(n.peer, sightings)
+	results := make([]client.Result, len(epochs))
+	for i, epoch := range epochs {
+		if results[i].ReportEpoch = epoch; epoch == 0 {
+			results[i].Error = "not taken"
+		}
+	}
+	return client.Results{Results: results}, err
 }
 
 // Changes is client.Changes with a cheaper parser: this is most of what the lab reads.

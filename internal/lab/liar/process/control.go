@@ -1,0 +1,124 @@
+package process
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/rpc"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// A Verb is something that is done to one liar of a host.
+type Verb int
+
+// The verbs. All but Start do nothing to a liar that is down.
+const (
+	Start Verb = iota
+	Kill
+	Pause
+	Resume
+	// Wire moves all of its links to sockets, for good, even while it is down.
+	Wire
+)
+
+// A Call is what a Remote asks of a Host about one liar.
+type Call struct {
+	Liar int
+	Verb Verb
+	Mail []evidence.Report
+}
+
+// Remote is the other end of a host's control connection. It is safe for concurrent use.
+type Remote struct{ *rpc.Client }
+
+// NewRemote takes the connection over.
+func NewRemote(control io.ReadWriteCloser) *Remote { return &Remote{rpc.NewClient(control)} }
+
+// Do returns once the verb has taken effect.
+func (r *Remote) Do(liar int, verb Verb) error {
+	return r.Call("Host.Do", Call{Liar: liar, Verb: verb}, new(bool))
+}
+
+// Ready says why a liar is stale or lacks links, or returns nil.
+func (r *Remote) Ready(liar int) error { return r.Call("Host.Ready", Call{Liar: liar}, new(bool)) }
+
+// Deliver returns the first epoch in which each sighting counts, or 0 if the liar has not taken it.
+func (r *Remote) Deliver(liar int, mail []evidence.Report) (epochs []uint64, err error) {
+	err = r.Call("Host.Deliver", Call{Liar: liar, Mail: mail}, &epochs)
+	return epochs, err
+}
+
+// Cut replaces the partition among the host's liars. Their sockets must be cut from outside.
+func (r *Remote) Cut(sides [][]int) error { return r.Call("Host.Cut", sides, new(bool)) }
+
+// Do answers [Remote.Do].
+func (h *Host) Do(c Call, _ *bool) (err error) {
+	switch t := h.tenants[c.Liar]; c.Verb {
+	case Start:
+		l, err := t.open() // The folder's lock refuses one that is running.
+		if err != nil {
+			return fmt.Errorf("starting liar %d: %w", c.Liar, err)
+		}
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.life = l
+	case Kill:
+		var dead *life
+		if t.with(func(l *life) { dead, t.life = l, nil }); dead != nil {
+			h.board.change(&t.plug, func() { t.plug.dials, t.plug.paused = nil, false })
+			h.board.poll(&t.plug)
+			return dead.close()
+		}
+	case Pause, Resume:
+		t.with(func(l *life) {
+			l.paused = c.Verb == Pause
+			h.board.change(&t.plug, func() { t.plug.paused = l.paused })
+		})
+	case Wire:
+		h.board.change(&t.plug, func() { t.plug.wired = true })
+		for _, other := range h.tenants {
+			other.with(func(l *life) { l.rewire = true })
+		}
+	}
+	return nil
+}
+
+// Ready answers [Remote.Ready].
+func (h *Host) Ready(c Call, _ *bool) error {
+	why := errors.New("it is down")
+	h.tenants[c.Liar].with(func(l *life) {
+		switch status, stale := l.Status(l.now()), l.Standing().Stale(l.now()); {
+		case stale != "":
+			why = fmt.Errorf("it is stale: %s", stale)
+		case status.Linked < len(status.Neighbours):
+			why = fmt.Errorf("it has %d of its %d links", status.Linked, len(status.Neighbours))
+		default:
+			why = nil
+		}
+	})
+	return why
+}
+
+// Deliver answers [Remote.Deliver].
+func (h *Host) Deliver(c Call, epochs *[]uint64) error {
+	*epochs = make([]uint64, len(c.Mail))
+	h.tenants[c.Liar].with(func(l *life) {
+		for i, now := 0, l.now(); i < len(c.Mail) && !l.paused; i++ {
+			if epoch, err := l.Observe(now, c.Mail[i].Item, c.Mail[i].Evidence); err == nil {
+				(*epochs)[i] = max(1, epoch)
+			}
+		}
+	})
+	return nil
+}
+
+// Cut answers [Remote.Cut].
+func (h *Host) Cut(sides [][]int, _ *bool) error {
+	for i, t := range h.tenants {
+		side := 1 + slices.IndexFunc(sides, func(side []int) bool { return slices.Contains(side, i) })
+		h.board.change(&t.plug, func() { t.plug.side = side })
+	}
+	return nil
+}
