@@ -30,6 +30,8 @@ const (
 	leadTime    = time.Second
 	effortEvery = 2 * time.Second
 	flushEvery  = 5 * time.Second
+	// Sleeps end together, once in a grain, as a wake-up costs more than most of what follows it. The delay counts against the nodes.
+	grain = 5 * time.Millisecond
 )
 
 // Options says where to play a trace, and where its record goes.
@@ -192,7 +194,7 @@ func (n *network) Now() history.Time { return time.Since(n.zero) }
 func (n *network) Sleep(d time.Duration) bool {
 	if d > 0 {
 		select {
-		case <-time.After(d):
+		case <-time.After((n.Now() + d + grain).Truncate(grain) - n.Now()):
 		case <-n.ctx.Done():
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"strings"
 	"syscall"
 	"time"
 
@@ -22,7 +23,6 @@ import (
 // node is a play.Node over HTTP.
 type node struct {
 	ctx       context.Context
-	url       string
 	transport *transport
 	client    *client.Client
 	attest    func(history.Item) []byte
@@ -35,8 +35,8 @@ type node struct {
 }
 
 func newNode(ctx context.Context, url string, attest func(history.Item) []byte, entries *entryCache) *node {
-	t := newTransport(ctx)
-	return &node{ctx: ctx, url: url, transport: t, client: client.New(url, &http.Client{Transport: t}), attest: attest, entries: entries}
+	t := newTransport(ctx, strings.TrimPrefix(url, "http://"))
+	return &node{ctx: ctx, transport: t, client: client.New(url, &http.Client{Transport: t}), attest: attest, entries: entries}
 }
 
 // attest returns the evidence that a peer's relay shows of a message.
@@ -56,9 +56,13 @@ func (n *node) Deliver(mail []history.Item) (client.Results, error) {
 	for i, m := range mail {
 		observations[i] = client.Observation{Fingerprint: m.Fingerprint, Scheme: m.Scheme, Evidence: n.attest(m)}
 	}
-	results, err := n.client.Observe(n.ctx, observations, "")
+	body, _ := json.Marshal(client.Observations{Observations: observations}) // They are strings and bytes.
+	body, err := n.ask(request{http.MethodPost, "/v1/observations", "application/json", body})
+	var results client.Results
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		err = play.ErrNotListening
+	} else if err == nil {
+		err = json.Unmarshal(body, &results)
 	}
 	return results, err
 }
@@ -83,20 +87,22 @@ func (n *node) deliverToHost(mail []history.Item) (client.Results, error) {
 
 // Changes is client.Changes with a cheaper parser: this is most of what the lab reads.
 func (n *node) Changes(cursor string, wait time.Duration) (client.Changes, error) {
-	req, err := http.NewRequest(http.MethodGet, n.url+"/v1/changes?cursor="+url.QueryEscape(cursor)+"&wait="+wait.String(), nil)
+	body, err := n.ask(request{method: http.MethodGet, target: "/v1/changes?cursor=" + url.QueryEscape(cursor) + "&wait=" + wait.String()})
 	if err != nil {
 		return client.Changes{}, err
-	}
-	resp, body, err := n.transport.exchange(req)
-	if err != nil {
-		return client.Changes{}, err
-	}
-	if resp.StatusCode != http.StatusOK {
-		var failure client.Failure
-		_ = json.Unmarshal(body, &failure) // The code is what matters.
-		return client.Changes{}, &client.Error{Standing: failure.Standing, Code: resp.StatusCode, Message: failure.Error}
 	}
 	return n.entries.parseChanges(body)
+}
+
+// ask is a short cut past package client, for the calls that are made thousands of times a second.
+func (n *node) ask(req request) ([]byte, error) {
+	resp, body, err := n.transport.exchange(req)
+	if err == nil && resp.StatusCode != http.StatusOK {
+		var failure client.Failure
+		_ = json.Unmarshal(body, &failure) // The code is what matters.
+		err = &client.Error{Standing: failure.Standing, Code: resp.StatusCode, Message: failure.Error}
+	}
+	return body, err
 }
 
 func (n *node) AllPopular() (client.Page, error) { return n.client.AllPopular(n.ctx) }

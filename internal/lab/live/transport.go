@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -24,23 +25,45 @@ const (
 // unseen: the history must have every attempt.
 type transport struct {
 	ctx  context.Context
+	host string
 	idle chan *conn
+}
+
+// A request has all that the lab's differ in, and is far cheaper than an http.Request.
+type request struct {
+	method, target, contentType string
+	body                        []byte
+}
+
+func (r request) appendTo(b []byte, host string) []byte {
+	b = fmt.Appendf(b, "%s %s HTTP/1.1\r\nHost: %s\r\n", r.method, r.target, host)
+	if len(r.body) > 0 {
+		b = fmt.Appendf(b, "Content-Type: %s\r\nContent-Length: %d\r\n", r.contentType, len(r.body))
+	}
+	return append(append(b, "\r\n"...), r.body...)
 }
 
 type conn struct {
 	net.Conn
 	in       *bufio.Reader
-	out      *bufio.Writer
+	out      []byte
 	lastUsed time.Time
 	unwatch  func() bool
 }
 
-func newTransport(ctx context.Context) *transport {
-	return &transport{ctx, make(chan *conn, maxIdleConns)}
+func newTransport(ctx context.Context, host string) *transport {
+	return &transport{ctx, host, make(chan *conn, maxIdleConns)}
 }
 
-func (t *transport) RoundTrip(req *http.Request) (*http.Response, error) {
-	resp, body, err := t.exchange(req)
+func (t *transport) RoundTrip(req *http.Request) (_ *http.Response, err error) {
+	r := request{method: req.Method, target: req.URL.RequestURI(), contentType: req.Header.Get("Content-Type")}
+	if req.Body != nil {
+		defer req.Body.Close()
+		if r.body, err = io.ReadAll(req.Body); err != nil {
+			return nil, err
+		}
+	}
+	resp, body, err := t.exchange(r)
 	if err != nil {
 		return nil, err
 	}
@@ -49,13 +72,14 @@ func (t *transport) RoundTrip(req *http.Request) (*http.Response, error) {
 }
 
 // exchange returns the answer with its whole body, within play.RequestTimeout.
-func (t *transport) exchange(req *http.Request) (*http.Response, []byte, error) {
+func (t *transport) exchange(req request) (*http.Response, []byte, error) {
 	deadline := time.Now().Add(play.RequestTimeout)
-	c, err := t.connect(req.URL.Host, deadline)
+	c, err := t.connect(deadline)
 	if err != nil {
 		return nil, nil, err
 	}
-	resp, body, err := c.exchange(req, deadline)
+	c.out = req.appendTo(c.out[:0], t.host)
+	resp, body, err := c.exchange(deadline)
 	if err != nil {
 		c.close()
 		t.closeIdle() // They lead to the same process, which is probably dead.
@@ -72,19 +96,19 @@ func (t *transport) exchange(req *http.Request) (*http.Response, []byte, error) 
 	return resp, body, nil
 }
 
-func (t *transport) connect(address string, deadline time.Time) (*conn, error) {
+func (t *transport) connect(deadline time.Time) (*conn, error) {
 	for c := t.takeIdle(); c != nil; c = t.takeIdle() {
 		if time.Since(c.lastUsed) < maxIdleTime {
 			return c, nil
 		}
 		c.close()
 	}
-	raw, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).DialContext(t.ctx, "tcp", address)
+	raw, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).DialContext(t.ctx, "tcp", t.host)
 	if err != nil {
 		return nil, err
 	}
 	unwatch := context.AfterFunc(t.ctx, func() { raw.Close() })
-	return &conn{Conn: raw, in: bufio.NewReader(raw), out: bufio.NewWriter(raw), unwatch: unwatch}, nil
+	return &conn{Conn: raw, in: bufio.NewReader(raw), unwatch: unwatch}, nil
 }
 
 func (t *transport) takeIdle() *conn {
@@ -102,17 +126,14 @@ func (t *transport) closeIdle() {
 	}
 }
 
-func (c *conn) exchange(req *http.Request, deadline time.Time) (*http.Response, []byte, error) {
+func (c *conn) exchange(deadline time.Time) (*http.Response, []byte, error) {
 	if err := c.SetDeadline(deadline); err != nil {
 		return nil, nil, err
 	}
-	if err := req.Write(c.out); err != nil {
+	if _, err := c.Write(c.out); err != nil {
 		return nil, nil, err
 	}
-	if err := c.out.Flush(); err != nil {
-		return nil, nil, err
-	}
-	resp, err := http.ReadResponse(c.in, req)
+	resp, err := http.ReadResponse(c.in, nil)
 	if err != nil {
 		return nil, nil, err
 	}
