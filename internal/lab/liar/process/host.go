@@ -3,6 +3,7 @@ package process
 import (
 	"io"
 	"net/rpc"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +17,9 @@ import (
 
 // crewSize is about how many liars tick back to back. All but the first find the code in the cache.
 const crewSize = 16
+
+// ballastPerLiar is never touched. It lets as much garbage gather between collections as a node does.
+const ballastPerLiar = 12 << 20
 
 // A Host runs many liars in one process. Its exported methods, in control.go, are called over net/rpc.
 type Host struct {
@@ -46,6 +50,7 @@ func Serve(control io.ReadWriteCloser, dir, den string, liars []int) error {
 	if err := takeShare(len(all)); err != nil {
 		return err
 	}
+	defer runtime.KeepAlive(make([]byte, len(all)*ballastPerLiar))
 	done := make(chan struct{})
 	defer close(done)
 	crews := (len(all) + crewSize - 1) / crewSize
