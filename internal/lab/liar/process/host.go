@@ -15,8 +15,8 @@ import (
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
-// crewSize is about how many liars tick back to back. All but the first find the code in the cache.
-const crewSize = 16
+// crewSize is about how many liars tick back to back. All but the first find the code in the cache. More would make the last late, and any node that waits for their core.
+const crewSize = 6
 
 // ballastPerLiar is never touched. It lets as much garbage gather between collections as a node does.
 const ballastPerLiar = 12 << 20
@@ -61,10 +61,10 @@ func Serve(control io.ReadWriteCloser, dir, den string, liars []int) error {
 
 // beat starts a round of each crew once a tick. One that is not over by then is overtaken by the next, so dear attacks get more threads.
 func (h *Host) beat(crews [][]*tenant, done <-chan struct{}) {
-	beats := time.NewTicker(peer.TickEvery / time.Duration(len(crews)))
-	for turn := 0; ; turn++ {
+	began, step := time.Now(), peer.TickEvery/time.Duration(len(crews))
+	for turn := 0; ; turn = max(turn+1, int(time.Since(began)/step)-len(crews)) {
 		select {
-		case <-beats.C:
+		case <-time.After(time.Duration(turn)*step - time.Since(began)):
 			go h.round(crews[turn%len(crews)])
 		case <-done:
 			return

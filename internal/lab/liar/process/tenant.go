@@ -112,7 +112,7 @@ func (t *tenant) with(use func(*life)) {
 // tick is a node's tick, if one is due before the next round.
 func (t *tenant) tick(l *life) {
 	now, board := l.now(), &t.host.board
-	if l.paused || now.Mono+peer.TickEvery*3/4 < l.tickAt {
+	if l.paused || now.Mono+peer.TickEvery*9/10 < l.tickAt {
 		return
 	}
 	deliver := func(e link.Event) {
