@@ -42,7 +42,7 @@ type Options struct {
 	// The first question about a count then has an answer; that gain was not measured. It is off because it lengthens the start.
 	// Turn it on for a network that others will use at once, as `tallylab up` does. No journal entry weighs it.
 	CaughtUp bool
-	// HostLiars runs many liars in each process, if that may take their share of the machine. They then cost about half as much.
+	// HostLiars runs many liars in each process, if that may take their share of the machine. They then cost about a quarter less.
 	// It is off because they have no API and no PID. Turn it on to play a trace, as `tallylab run` does. See journal/hosted-liars.md.
 	HostLiars bool
 	// Vacancies is how many places are kept for nodes that Join, as far as there is room.
