@@ -53,7 +53,11 @@ func (n *node) startLocal(ctx context.Context, running *sync.WaitGroup) {
 		}
 		return nil
 	}
-	fetch := n.local.Past.FetchMissed(remember.Network{Current: current, Past: past, Draw: n.drawMembers, StartOf: n.home.Genesis.StartOf})
+	tempo := func() float64 {
+		standing, _ := n.driver.Standing()
+		return standing.Tempo
+	}
+	fetch := n.local.Past.FetchMissed(remember.Network{Current: current, Past: past, Draw: n.drawMembers, StartOf: n.home.Genesis.StartOf, Tempo: tempo})
 	running.Go(func() { follow(ctx) })
 	running.Go(func() { fetch(ctx) })
 	running.Go(func() { n.local.Pleas.Keep(ctx) })

@@ -144,6 +144,29 @@ func TestSlowLiarsDoNotStretchAPoll(t *testing.T) {
 	})
 }
 
+func TestAPollGivesWayOnFullMachines(t *testing.T) {
+	const items = 100_000
+	took := map[float64]time.Duration{}
+	for _, tempo := range []float64{1, 4} {
+		synctest.Test(t, func(t *testing.T) {
+			a := newAbsence(t)
+			a.tempo = tempo
+			a.saw(a.onHead(a.member(9, DefaultBudgetBytes)), 0, items)
+			s, stop := a.start()
+			defer stop()
+			for ; !denies(s, -1) && took[tempo] < time.Hour; took[tempo] += time.Second {
+				time.Sleep(time.Second)
+			}
+			if got := known(s, 0, 200, a.began); got != 200 {
+				t.Errorf("at a tempo of %v it has %d notes of 200", tempo, got)
+			}
+		})
+	}
+	if took[4] < 3*took[1] || took[4] > 5*took[1] {
+		t.Errorf("by tempo, it took %v", took)
+	}
+}
+
 func looseAt(t *testing.T, member *Store) int {
 	packed, err := member.Page(looseQuery(time.Now().Add(-MaxAge), 0, pageKiB).pack())
 	if err != nil {

@@ -36,6 +36,8 @@ type Network struct {
 	// Draw returns Drawn other members at random, or all of them, and the size of the roster.
 	Draw    func() (members []Ask, peers int)
 	StartOf func(epoch uint64) time.Time
+	// Tempo, if set, returns how many times slower the node's machine or neighbours need it to poll.
+	Tempo func() float64
 }
 
 func (net *Network) noteOf(n rules.Note) note { return note{n.Hash, seconds(net.StartOf(n.CountedIn))} }

@@ -29,6 +29,7 @@ type absence struct {
 	list    *list.List
 	stale   atomic.Bool
 	queries atomic.Int64
+	tempo   float64
 	// past is that of the network's newest head, and listed has the summaries of each range of items.
 	past   atomic.Pointer[[]rules.Ref]
 	listed map[[2]int][]rules.Summary
@@ -129,6 +130,7 @@ func (a *absence) network() Network {
 		Past:    func() []rules.Ref { return *a.past.Load() },
 		Draw:    func() ([]Ask, int) { return a.members, len(a.members) + 1 },
 		StartOf: a.startOf,
+		Tempo:   func() float64 { return a.tempo },
 	}
 }
 

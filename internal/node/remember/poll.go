@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
@@ -95,6 +97,9 @@ func (s *Store) poll(ctx context.Context, net Network, since time.Time, walked <
 		q := looseQuery(since, from, h.draw(net))
 		heard := h.hear(ctx, q, func(p page) {
 			pages = append(pages, page{notes: slices.Clone(p.notes[:min(len(p.notes), q.room())]), last: max(from, p.last)})
+			if net.Tempo != nil { // After a long stall all nodes poll at once, and could keep their machines full.
+				pace.SetLimit(rate.Limit(fetchBytesPerSecond / max(1, net.Tempo())))
+			}
 			_ = pace.WaitN(ctx, min(p.bytes, int(q.KiB)<<10)) // The loop sees to ctx.
 		})
 		if !heard {
