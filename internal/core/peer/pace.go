@@ -47,9 +47,9 @@ func (p *Peer) isOverdue(in incoming) bool {
 	return false
 }
 
-// fetchUpdates leaves more time on a full line, where a second copy of an update holds up the next.
+// fetchUpdates leaves more time on a full line or machine, where a second copy of an update holds up the next.
 func (p *Peer) fetchUpdates() {
-	updates, roundTrip := p.feed.Updates, p.survey.RoundTrip
+	updates, roundTrip := p.feed.Updates, max(p.survey.RoundTrip, min(p.now.Slow(p.survey.RoundTrip), params.SlowEcho))
 	if updates.Narrow = p.pacing.all.Full; updates.Narrow {
 		roundTrip += params.SlowEcho / 2
 	}

@@ -1,7 +1,7 @@
 package peer
 
 // This file passes updates on. From a root committee they are pushed along every path, and liars cut branches off those trees.
-// A peer on such a branch hears of an update from a mate, and fetches it. That mate then pushes it the jury's next ones, until one comes too late.
+// A peer on such a branch hears of an update from a mate, and fetches it. It then has that mate push it the jury's next ones, until one comes too late.
 
 import (
 	"slices"
@@ -14,7 +14,7 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// A graft is a neighbour to which this peer pushes one jury's updates, or one kind of head, besides its children.
+// A graft is a neighbour to which this peer pushes one jury's updates, or firm heads, besides its children.
 type graft struct {
 	peer roster.ID
 	jury int
@@ -66,24 +66,41 @@ func (p *Peer) spread(t *term, verified rules.VerifiedUpdate, toChildren bool) {
 	p.send(t, p.feed.Updates.Tell(u.Period, t.seat.Router.Mates)...)
 }
 
-// takeListGossip answers a neighbour's message about updates. A Fetch with a jury in place of names ends a graft.
+// takeListGossip answers a neighbour's message about updates.
 func (p *Peer) takeListGossip(in incoming) params.Work {
 	from, t := in.from.Link, p.term(in.Version)
-	replies := p.feed.Updates.Handle(p.now.Mono, from, in.Message)
-	switch {
-	case in.Kind != wire.Fetch || t == nil || !t.seated() || !t.seat.Router.IsNeighbour(from):
-	case len(in.Body) == 2:
-		t.grafts = slices.DeleteFunc(t.grafts, func(g graft) bool { return g == graft{from, int(in.Body[1])} })
-	case len(replies) == 1: // One that asks for more is catching up, from many at once.
-		u, _ := rules.ReadUpdate(replies[0])
-		if g := (graft{from, u.Jury}); p.now.Wall.Sub(u.Time) < params.Fresh/2 && !slices.Contains(t.grafts, g) {
+	if in.Kind == wire.Fetch && len(in.Body) == 3 && t != nil && t.seated() && t.seat.Router.IsNeighbour(from) {
+		g := graft{from, int(in.Body[1])}
+		t.grafts = slices.DeleteFunc(t.grafts, func(other graft) bool { return other == g })
+		if in.Body[2] == beginGraft && (g.jury <= t.seat.Sizes().Juries || g.jury == rules.FirmHead) {
 			t.grafts = append(t.grafts, g)
 		}
 	}
-	return p.feed.Updates.Work(in.Message) + p.send(nil, replies...)
+	return p.feed.Updates.Work(in.Message) + p.send(nil, p.feed.Updates.Handle(p.now.Mono, from, in.Message)...)
+}
+
+// In place of names, a Fetch may have a jury and one of these.
+const endGraft, beginGraft = 0, 1
+
+func grafting(u rules.Update, what byte) wire.Message {
+	return wire.Message{Kind: wire.Fetch, Period: u.Period, Body: []byte{byte(gossip.Updates), byte(u.Jury), what}, Lazy: what == endGraft}
+}
+
+// graftOn is for an update that had to be fetched. A peer has one stock for each jury, so however late it is, it is pushed one more copy at most.
+func (p *Peer) graftOn(t *term, from roster.ID, u rules.Update) {
+	if p.now.Wall.Sub(u.Time) < params.Fresh/2 && !p.feed.Standing.Gaps && !p.feed.Updates.Narrow {
+		p.prune(t.stocks[u.Jury], u)
+		t.stocks[u.Jury] = from
+		p.links.Send(from, grafting(u, beginGraft))
+	}
 }
 
 // prune is for an update that had come already.
 func (p *Peer) prune(from roster.ID, u rules.Update) {
-	p.links.Send(from, wire.Message{Kind: wire.Fetch, Period: u.Period, Body: []byte{byte(gossip.Updates), byte(u.Jury)}, Lazy: true})
+	if t := p.term(u.Version); t != nil {
+		if stock, has := t.stocks[u.Jury]; has && stock == from {
+			delete(t.stocks, u.Jury)
+			p.links.Send(from, grafting(u, endGraft))
+		}
+	}
 }
