@@ -19,8 +19,8 @@ type turns struct {
 	lead int
 	// proposers has the rank from which each proposal came first, by digest: an update does not say.
 	proposers lately[[32]byte, int]
-	// beatAt is when the lead last proposed plain listings.
-	beatAt time.Duration
+	// beatAt is when the lead last proposed plain listings, and ledAt when it last had some certified.
+	beatAt, ledAt time.Duration
 }
 
 // waiting is how long something has waited to be proposed.
@@ -98,8 +98,8 @@ func (j *Juror) pulseDue(now role.Moment) time.Duration {
 }
 
 // casesOf returns the cases that a proposal names.
-func (j *Juror) casesOf(h *hearing) (named []*openCase) {
-	for _, p := range h.points {
+func (j *Juror) casesOf(m *motion) (named []*openCase) {
+	for _, p := range m.points {
 		if c := j.cases[p.key]; c != nil {
 			named = append(named, c)
 		}
@@ -121,7 +121,7 @@ func (j *Juror) cover(now role.Moment, h *hearing) {
 	if h.IsPulse() && j.idle.coveredBy == 0 { // Only once, or a few liars in turn could make every peer stale.
 		hold(&j.idle, trip(now))
 	}
-	named := j.casesOf(h)
+	named := j.casesOf(&h.motion)
 	if h.rank == j.lead && len(named) > 0 { // Only the lead is left until its next beat too, or liars in turn would be.
 		if named[0].class == listing {
 			j.beatAt = max(j.beatAt, h.began)
@@ -144,11 +144,11 @@ func (j *Juror) early(now role.Moment, h *hearing) bool {
 	case h.IsPulse():
 		return turn < j.lastCheckpoint+params.Idle/2
 	}
-	named, late, signed := j.casesOf(h), false, 0
+	named, late, signed := j.casesOf(&h.motion), false, 0
 	for _, c := range named { // It may have been fetched for this ballot, which must outlast the wait.
 		if turn < c.signedUntil {
 			signed++
-		} else if turn >= c.since+min(j.gathering(now, c.class), params.Idle)+params.Grace/2 {
+		} else if turn >= min(c.since, h.began)+min(j.gathering(now, c.class), params.Idle)+params.Grace/2 {
 			late = true
 		}
 	}
@@ -169,22 +169,23 @@ func (j *Juror) makeWay(now role.Moment) {
 
 // earnsLead says whether the plain listings that have just been closed are a fair part of those that wait, and mostly the oldest.
 // Or a liar could take the lead with any one, or with the half that other liars vote for, whenever the lead is slow.
-func (j *Juror) earnsLead(listed int) bool {
+func (j *Juror) earnsLead(now role.Moment, listed int) bool {
 	left, oldest := 0, 0
 	for _, c := range j.order {
 		switch {
-		case c.class != listing:
+		case c.class != listing, !c.closed && j.isListed(c.point, c.entry()): // by another jury
 		case !c.closed:
 			left++
 		case left+oldest < listed:
 			oldest++
 		}
 	}
-	return listed >= min(rules.MaxEntries/2, left/4) && 3*oldest > 2*listed
+	vacant := now.Mono-j.ledAt > now.Stretch(params.Heartbeat) // So a juror that missed a change of lead soon follows the others.
+	return (vacant || listed >= min(rules.MaxEntries/2, left/4)) && 3*oldest > 2*listed
 }
 
 // follow gives a rank the lead. A new lead waits no longer for others' ballots.
-func (j *Juror) follow(rank int) {
+func (j *Juror) follow(now role.Moment, rank int) {
 	if rank == j.rank && rank != j.lead {
 		for _, c := range j.order {
 			if c.proposed == 0 {
@@ -192,7 +193,7 @@ func (j *Juror) follow(rank int) {
 			}
 		}
 	}
-	j.lead = rank
+	j.lead, j.ledAt = rank, now.Mono
 }
 
 // Restart begins every wait again, but for those of open ballots. After a stall all ranks are overdue, and would all propose the same entries.
