@@ -30,14 +30,17 @@ func (j *Juror) noteWidth(now role.Moment, u rules.VerifiedUpdate) {
 }
 
 // needsAll says whether the narrow part will not do for a ballot: it has fallen short and shown no quorum since, or its links are gone,
-// or its votes have stopped coming. Liars seldom leave it many votes short, so the more are missing, the longer they are awaited.
+// or its votes have stopped coming. Those are awaited longer if a quorum has lately voted, and the more are missing: liars seldom leave it far short.
 func (j *Juror) needsAll(now role.Moment, b *ballot, up func(rank int) bool) bool {
-	willing := func(rank int) bool { return j.votedAt[rank] > max(0, b.began-now.Stretch(params.Idle)) }
-	short := b.began < j.wideUntil || !j.width.Narrow(j.jury) && !j.jury.NarrowCarries(willing)
-	quorum, hadTimeToLink := j.jury.NarrowQuorum(), j.worked >= now.Stretch(params.Heartbeat)
-	if quorum == 0 || short || hadTimeToLink && !j.jury.NarrowCarries(up) {
+	willing := j.jury.NarrowCarries(func(rank int) bool { return j.votedAt[rank] > max(0, b.began-now.Stretch(params.Idle)) && up(rank) })
+	absent := j.worked >= now.Stretch(params.Heartbeat) && !j.jury.NarrowCarries(up) // At first its links may still be coming up.
+	if absent || b.began < j.wideUntil || !willing && !j.width.Narrow(j.jury) {
 		return true
 	}
-	wait := ballotTime(now, b.class, len(b.points)) * time.Duration(quorum+4*(quorum-b.counted)) / time.Duration(quorum)
-	return now.Mono-b.countedAt >= min(max(wait, j.gathering(now, b.class)), life(now)/2)
+	quorum, unit := j.jury.NarrowQuorum(), ballotTime(now, b.class, len(b.points))
+	wait := j.gathering(now, b.class) + 4*unit*time.Duration(quorum-b.counted)/time.Duration(quorum)
+	if willing {
+		wait += unit
+	}
+	return now.Mono-b.countedAt >= min(wait, life(now)/2)
 }

@@ -146,9 +146,13 @@ func (j *Juror) early(now role.Moment, h *hearing) bool {
 	}
 	named, late, signed := j.casesOf(&h.motion), false, 0
 	for _, c := range named { // It may have been fetched for this ballot, which must outlast the wait.
+		wait := min(j.gathering(now, c.class), params.Idle) + params.Grace/2
+		if c.coveredBy&(1<<(j.lead%64)) != 0 {
+			wait += ballotTime(now, c.class, 0)
+		}
 		if turn < c.signedUntil {
 			signed++
-		} else if turn >= min(c.since, h.began)+min(j.gathering(now, c.class), params.Idle)+params.Grace/2 {
+		} else if turn >= min(c.since, h.began)+wait {
 			late = true
 		}
 	}
