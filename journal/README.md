@@ -28,6 +28,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [seven-operators-again](seven-operators-again.md) | founding, a slow campaign and a clearing, from the guide |
 | [proposers](proposers.md) | how a jury gets its work |
 | [thousand](thousand.md) | how many peers one machine carries, what stops it, and what liars cost |
+| [hosted-liars](hosted-liars.md) | many liars in one process cost a quarter less, and attack as hard |
 | [write-convoy](write-convoy.md) | why syncs take seconds on a full machine, a thread for them that did not help, and the ring |
 | [beat](beat.md) | one juror leads, and proposes once in 400 ms |
 | [panel](panel.md) | less gossip among jurors; a panel for recounts, since removed |

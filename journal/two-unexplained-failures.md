@@ -1,6 +1,6 @@
 # Two failures that nobody had explained
 
-Either could have been a loss. Neither was: one came from a jury that liars held, and the other from full cores. All runs are of `a4c60e4b`.
+Either could have been a loss. Neither was: one came from a jury that liars held, and the other from full cores. Runs are of `a4c60e4b`, but for the last table's.
 
 ## 6 `listed` and 44 `count` among 84 peers with `jury_size=21`
 
@@ -39,4 +39,13 @@ A resumed or healed node took 2 to 3.5 s to be current, and a wiped one 6 s, so 
 A lookup then took 0.2 to 0.9 s at the median, and a process up to 2 s to start. With seed 710801 the same phase broke `available` and `prompt`.
 
 The window's repair is the largest single rise. A keeper that is behind pages each shelf that differs from all its partners at once, as fast as they answer, and they page its partial shelves in turn.
-To rest a partner whose page brought nothing new would end most of that. We did not try it, as liars who make shelves differ could then slow a catch-up.
+
+| the same seed, on three cores | `listed` and `count` |
+|---|---|
+| just before any mend | 8 broken |
+| partners whose pages are mostly old return to full speed 2 s apart (not kept) | 1 broken. The repair fell from 16% of the cores to 11% |
+| [such partners rest](repair-budget.md#the-windows-pages) (`75960355`) | held, in one run |
+| and the rests within a shelf come to half an epoch | held, in two runs |
+
+**The margin is small:** the cores were still 92% busy in the last three runs.
+Two of those broke `lapses` instead. In the one that we traced, an item that had been listed and had lapsed was listed again with no new copy, soon after the third returned. We take that for the work of renewals (`409b95b8`).
