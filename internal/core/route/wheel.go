@@ -27,7 +27,7 @@ func untilSlot(wall time.Duration, seat int, late time.Duration) time.Duration {
 	return ((Slot(seat)+late-wall)%params.WheelTurn+params.WheelTurn)%params.WheelTurn - late
 }
 
-// SendOnWheel is Send for Reports or a Share.
+// SendOnWheel is Send for Reports, a Share, or the peer's own Copies.
 func (ls *Links) SendOnWheel(now clock.Time, r *Router, to roster.ID, m wire.Message) {
 	ls.unwheeled.Spend(now.Mono, 1)
 	l := ls.links[to]

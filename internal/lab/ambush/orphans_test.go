@@ -61,3 +61,17 @@ func TestAReportThatOnlyLiarsHaveOutlivesItsHolder(t *testing.T) {
 	w.run(5 * time.Second)
 	w.wantHolder(others[3], item, 1, holder)
 }
+
+// A holder may die as soon as it says saved. Here each is a neighbour of the twin's members, so no carrier makes their copies.
+func TestAReportHasLeftForItsTwinBeforeItIsCalledSaved(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item := w.claimAt(0)
+	twin := w.Layout.Members(w.Assign(item).Committee(1))
+	for _, holder := range w.others(5, w.firstCommittees(item, 2)) {
+		copies := w.Watch(scene.Copies, scene.From(holder), scene.For(twin...))
+		if w.save(item, holder); copies.Count < w.Roster.Sizes.Paths {
+			t.Errorf("peer %d says saved, and has sent its twin %d copies", holder, copies.Count)
+		}
+		w.run(7200 * time.Millisecond)
+	}
+}
