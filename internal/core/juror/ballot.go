@@ -21,7 +21,8 @@ type ballot struct {
 	class class
 	votes map[int][]byte // by rank
 	// asked has a place for each rank whose vote is wanted. It says that the proposal was sent on the present link.
-	asked []bool
+	asked   []bool
+	widened bool
 	// It had so many votes at countedAt, and fewer before.
 	counted   int
 	countedAt time.Duration
@@ -60,7 +61,7 @@ func (j *Juror) ask(now role.Moment, b *ballot, up func(rank int) bool) {
 	}
 	reach := len(j.jury.Jurors)
 	if rest := reach - len(b.asked); rest > 0 && j.needsAll(now, b, up) {
-		b.asked = append(b.asked, make([]bool, rest)...)
+		b.asked, b.widened = append(b.asked, make([]bool, rest)...), now.Mono > b.began
 	} else if now.Mono-b.began < ballotTime(now, b.class, len(b.points)) || j.rank != j.lead { // From then on the lead's links come up while it waits.
 		reach = len(b.asked)
 	}

@@ -8,12 +8,11 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
-	"tallyfold.org/tallyfold/internal/rules"
 )
 
 type narrowing struct {
 	width role.Width
-	// Once a certificate has needed the whole jury, that is asked until wideUntil at least.
+	// Once a ballot has needed the whole jury, that is asked until wideUntil at least.
 	// wideFor doubles each time, as liars can vote only until the jury is narrow again.
 	wideUntil, wideFor time.Duration
 	// votedAt is when each of the narrow part last sent a vote, however late. One for lastPulse does not count: liars who bury an item give those.
@@ -21,9 +20,9 @@ type narrowing struct {
 	lastPulse [32]byte
 }
 
-func (j *Juror) noteWidth(now role.Moment, u rules.VerifiedUpdate) {
-	wasNarrow := j.width.Narrow(j.jury)
-	if j.width.Take(u); wasNarrow && !j.width.Narrow(j.jury) && now.Mono >= j.wideUntil {
+// noteWidening takes a certified ballot that was first put to the narrow part alone.
+func (j *Juror) noteWidening(now role.Moment, b *ballot) {
+	if b.began >= j.wideUntil && !j.jury.NarrowCarries(b.update.Update().Signed) {
 		j.wideFor = max(2*j.wideFor, params.FirstWidening)
 		j.wideUntil = now.Mono + j.wideFor
 	}

@@ -1,18 +1,26 @@
 package role
 
-import "tallyfold.org/tallyfold/internal/rules"
+import (
+	"time"
 
-// Width is how much of a jury is sent proofs: its narrow part, unless the epoch's last certificate needed the rest.
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/rules"
+)
+
+// Width is how much of a jury is sent proofs: its narrow part, unless a certificate of its epoch has lately needed the rest.
 // Peers need not agree on it, since whoever is asked for a vote fetches what it lacks.
-type Width struct{ wideIn uint64 }
+type Width struct {
+	wideIn uint64
+	wideAt time.Time
+}
 
-// Take takes an update of a jury.
+// Take takes an update of a jury. Liars who bury some items still vote for pulses, and for the others.
 func (w *Width) Take(verified rules.VerifiedUpdate) {
 	switch u := verified.Update(); {
-	case u.Epoch < w.wideIn:
+	case u.Epoch < w.wideIn, u.Time.Before(w.wideAt) && u.Epoch == w.wideIn:
 	case !verified.Signers().NarrowCarries(u.Signed):
-		w.wideIn = u.Epoch
-	case !u.IsPulse(): // Liars who bury an item still vote for pulses.
+		w.wideIn, w.wideAt = u.Epoch, u.Time
+	case !u.IsPulse() && u.Time.Sub(w.wideAt) >= params.Idle:
 		w.wideIn = 0
 	}
 }
