@@ -115,8 +115,8 @@ func (j *Juror) TakeGossip(now role.Moment, from roster.ID, m wire.Message) (out
 
 func (j *Juror) isRecount(p point) bool { return int(p.count) > j.threshold }
 
-// wants says whether an announced proof is worth fetching. A voter has no need of a second loud
-// proof, or of a recount that may never be proposed. A proposer has: a liar may have named a real item's loudest holders.
+// wants says whether an announced proof is worth fetching. A voter has no need of a loud
+// proof or a recount that may never be proposed. A proposer has: a liar may have named a real item's loudest holders.
 func (j *Juror) wants(now role.Moment, p point, loud bool) bool {
 	switch {
 	case j.records[p.key].proved < p.count && j.demanded(now, p.key):
@@ -126,7 +126,7 @@ func (j *Juror) wants(now role.Moment, p point, loud bool) bool {
 	case j.linked:
 		return (j.candidates[p.key] == nil || !now.Pressed) && !(j.isRecount(p) && j.swamped(now))
 	}
-	return j.candidates[p.key] == nil && !j.isRecount(p)
+	return j.candidates[p.key] == nil && !j.isRecount(p) && !loud
 }
 
 // demand takes an entry of a proposal. If the juror has the proof, it sees that its mates know. If not, it sends for it.
@@ -137,7 +137,7 @@ func (j *Juror) demand(now role.Moment, p point, rank int, loud bool) {
 		j.summon(now, j.candidates[p.key])
 		j.send(j.request(now, p)...)
 		j.askProposer(now, j.jury.Jurors[rank], p, loud)
-	} else if c := j.cases[p.key]; c != nil && c.announced < p.count && j.isRecount(p) {
+	} else if c := j.cases[p.key]; c != nil && c.announced < p.count && c.class != listing {
 		c.announced = p.count
 		j.announce(c)
 	}

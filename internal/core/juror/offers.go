@@ -1,6 +1,6 @@
 package juror
 
-// A voter sends for an offered recount only when a proposal names it. So however many wait, a jury
+// A voter sends for an offered recount, or what may be junk, only when a proposal names it. So however many wait, a jury
 // receives and verifies those that it is about to certify, and at the speed of its ballots.
 
 import (
@@ -45,7 +45,7 @@ func (j *Juror) awaited(now role.Moment, k key) time.Duration {
 // The offer may be false, so the proof is judged afresh when it comes.
 func (j *Juror) TakeOffer(now role.Moment, m wire.Message, o rules.Offer) (out []wire.Message) {
 	p, holders, body := pointOf(j.jury.Epoch, o.Entry), o.Holders, o.Item.Pack(nil)
-	if c := j.cases[p.key]; c != nil && c.class&recount != 0 && now.Mono >= max(c.since+params.Heartbeat, c.pressAt) { // Its member tries again, so perhaps no proposer has it.
+	if c := j.cases[p.key]; c != nil && c.class != listing && now.Mono >= max(c.since+params.Heartbeat, c.pressAt) { // Its member tries again, so perhaps no proposer has it.
 		c.pressAt = now.Mono + 4*(now.Mono-c.since)
 		j.announce(c)
 	}
@@ -67,8 +67,9 @@ func (j *Juror) TakeOffer(now role.Moment, m wire.Message, o rules.Offer) (out [
 		last, _ := j.offers.get(p.key)
 		j.offers.put(p.key, offer{&request, p.count, last.due})
 		j.offers.limit(params.MaxOffers)
-		// A choice is a second try, so perhaps no proposer has the recount.
-		early := j.records[p.key].listed == 0 || !j.stuck && (j.linked || o.Choice && !now.Pressed)
+		plain := j.records[p.key].listed == 0 && in.ration.Ordinary(now.Mono, price)
+		unheard := o.Choice && !now.Pressed && in.ration.Quiet(now.Mono, price) // It is a second try, so perhaps no proposer has it.
+		early := plain || !j.stuck && (j.linked || unheard)
 		if j.demanded(now, p.key) || early && in.queue.WouldKeep(price, p.lot(), waitingBytes(len(holders)*evidence.Bytes)) {
 			return j.request(now, p)
 		}
