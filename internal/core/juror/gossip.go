@@ -118,8 +118,10 @@ func (j *Juror) isRecount(p point) bool { return int(p.count) > j.threshold }
 // wants says whether an announced proof is worth fetching. A voter has no need of a loud
 // proof or a recount that may never be proposed. A proposer has: a liar may have named a real item's loudest holders.
 func (j *Juror) wants(now role.Moment, p point, loud bool) bool {
-	switch {
-	case j.records[p.key].proved < p.count && j.demanded(now, p.key):
+	switch proved := j.records[p.key].proved >= p.count; {
+	case proved && !j.linked: // So it is with most names.
+		return false
+	case !proved && j.demanded(now, p.key):
 		return j.candidates[p.key] == nil || j.candidates[p.key].count < p.count || !loud && !j.isRecount(p)
 	case j.knows(p):
 		return j.linked && !loud && !j.isRecount(p) && j.outbid(now, p.key)
