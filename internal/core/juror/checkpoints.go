@@ -113,7 +113,7 @@ func (j *Juror) findStuck(now role.Moment) {
 			break
 		}
 		if now.Mono >= c.pressAt && j.rank >= params.Proposers {
-			c.pressAt, names = now.Mono+params.Stuck, append(names, c.name())
+			c.pressAt, names = now.Mono+params.Stuck, append(names, c.first.name())
 		}
 	}
 	if len(names) > 0 {

@@ -46,7 +46,7 @@ func (j *Juror) note(now role.Moment, from roster.ID, p point, isLoud bool, wait
 	of := listing
 	if isLoud {
 		of = loud
-	} else if p.recount {
+	} else if j.isRecount(p) {
 		of = recount
 	}
 	requested, _ := j.offers.get(p.key)
@@ -97,17 +97,23 @@ func (j *Juror) TakeGossip(now role.Moment, from roster.ID, m wire.Message) (out
 		return nil
 	}
 	for _, id := range gossip.IDs(m) {
-		p := j.named(id, 0)
+		p := named(id)
 		if m.Kind == wire.Announce && j.wants(now, p, m.Loud) {
 			j.note(now, from, p, m.Loud, j.grace(now, p))
 		} else if c := j.cases[p.key]; m.Kind == wire.Fetch && c != nil {
-			proof := j.seat.Rules.Message(c.proof, j.jury.Epoch)
+			shown := c.highest
+			if c.first != nil && p.count <= c.first.count {
+				shown = c.first
+			}
+			proof := j.seat.Rules.Message(shown.proof, j.jury.Epoch)
 			proof.Loud = c.class.mayBeJunk()
 			out = append(out, proof.For(from))
 		}
 	}
 	return out
 }
+
+func (j *Juror) isRecount(p point) bool { return int(p.count) > j.threshold }
 
 // wants says whether an announced proof is worth fetching. A voter has no need of a loud
 // proof or a recount that may never be proposed. A proposer has: a liar may have named a real item's loudest holders.
@@ -116,13 +122,13 @@ func (j *Juror) wants(now role.Moment, p point, loud bool) bool {
 	case proved && !j.linked: // So it is with most names.
 		return false
 	case !proved && j.demanded(now, p.key):
-		return j.candidates[p.key] == nil || j.candidates[p.key].count < p.count || !loud && !p.recount
+		return j.candidates[p.key] == nil || j.candidates[p.key].count < p.count || !loud && !j.isRecount(p)
 	case j.knows(p):
-		return j.linked && !loud && !p.recount && j.outbid(now, p.key)
+		return j.linked && !loud && !j.isRecount(p) && j.outbid(now, p.key)
 	case j.linked:
-		return (j.candidates[p.key] == nil || !now.Pressed) && !(p.recount && j.swamped(now))
+		return (j.candidates[p.key] == nil || !now.Pressed) && !(j.isRecount(p) && j.swamped(now))
 	}
-	return j.candidates[p.key] == nil && !p.recount && !loud
+	return j.candidates[p.key] == nil && !j.isRecount(p) && !loud
 }
 
 // demand takes an entry of a proposal. If the juror has the proof, it sees that its mates know. If not, it sends for it.
@@ -144,7 +150,7 @@ func (j *Juror) demand(now role.Moment, p point, rank int, loud bool) {
 func (j *Juror) askProposer(now role.Moment, proposer roster.ID, p point, loud bool) {
 	const firstSeats = 4
 	wait := now.RoundTrip
-	if p.recount || loud {
+	if j.isRecount(p) || loud {
 		wait = 2 * trip(now)
 	}
 	if (p.lot()/2+uint64(j.seat.Router.Place.Seat))%uint64(1+len(j.circle)) >= firstSeats {
@@ -158,7 +164,7 @@ func (j *Juror) gather(now role.Moment) {
 	j.demands.age(int64(now.Mono), int64(params.Lag+params.BallotLife))
 	for of, f := range j.fetchers {
 		wanted := func(o gossip.Offer) bool {
-			return now.Mono-o.Since <= params.BallotLife && j.wants(now, j.named(o.ID, 0), class(of) == loud)
+			return now.Mono-o.Since <= params.BallotLife && j.wants(now, named(o.ID), class(of) == loud)
 		}
 		for _, m := range f.Tick(now.Mono, now.Stretch(now.RoundTrip), wanted) {
 			m.Loud = class(of) == loud
@@ -196,9 +202,9 @@ func (j *Juror) hedge(now role.Moment) {
 // grace is how long an announced proof is left to come by the juror's own path. A listing waits for whatever the lead does.
 func (j *Juror) grace(now role.Moment, p point) time.Duration {
 	switch {
-	case j.demanded(now, p.key), j.rank == j.lead && !p.recount:
+	case j.demanded(now, p.key), j.rank == j.lead && !j.isRecount(p):
 		return 0
-	case p.recount: // It is lazy on its path.
+	case j.isRecount(p): // It is lazy on its path.
 		return j.gathering(now, recount) / 2
 	}
 	return min(now.RoundTrip, params.Beat(1)) // By then it may be proposed.

@@ -96,7 +96,7 @@ func (j *Juror) intakeFor(holders []roster.ID) *intake {
 // TakeProof takes a proof whose form has been checked, from a path or from another juror.
 func (j *Juror) TakeProof(now role.Moment, from roster.ID, m wire.Message, proof rules.Proof) {
 	entry := j.seat.Rules.EntryOf(proof)
-	p, holders := j.pointOf(entry), j.seat.Rules.Payers(proof)
+	p, holders := pointOf(j.jury.Epoch, entry), j.seat.Rules.Payers(proof)
 	if !m.Routed {
 		for _, f := range j.fetchers {
 			f.Got(from, p.name())

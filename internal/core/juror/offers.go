@@ -44,7 +44,7 @@ func (j *Juror) awaited(now role.Moment, k key) time.Duration {
 // TakeOffer notes an offered proof that would be news, and returns a request if the juror needs it now.
 // The offer may be false, so the proof is judged afresh when it comes.
 func (j *Juror) TakeOffer(now role.Moment, m wire.Message, o rules.Offer) (out []wire.Message) {
-	p, holders, body := j.pointOf(o.Entry), o.Holders, o.Item.Pack(nil)
+	p, holders, body := pointOf(j.jury.Epoch, o.Entry), o.Holders, o.Item.Pack(nil)
 	if c := j.cases[p.key]; c != nil && c.class != listing && now.Mono >= max(c.since+params.Heartbeat, c.pressAt) { // Its member tries again, so perhaps no proposer has it.
 		c.pressAt = now.Mono + 4*(now.Mono-c.since)
 		j.announce(c)

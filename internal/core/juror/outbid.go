@@ -1,7 +1,7 @@
 package juror
 
-// Liars who hold a real item too can prove it in their own names, which may be loud.
-// The item would then wait with the junk, and hold no checkpoint up. So a plain proof takes the place of theirs.
+// Liars who hold a real item too can prove it in their own names, with as high a count or a higher. If those are loud,
+// the item would wait with the junk, and hold no checkpoint up. So a case keeps a first proof beside its highest.
 //
 // Only a first proof can make a juror stuck. Mates do not fetch longer ones, so liars could make
 // the names in those loud at some jurors alone, and leave the others waiting for ever.
@@ -17,15 +17,27 @@ func (j *Juror) plain(now role.Moment, holders []roster.ID) bool {
 	return len(holders) == j.seat.Sizes().Need && firsts.Ordinary(now.Mono, firsts.Price(now.Mono, holders))
 }
 
-// isOwed says whether a case is one that every honest juror would have listed.
-func (j *Juror) isOwed(now role.Moment, c *openCase) bool {
-	return !c.closed && c.class == listing && !j.isListed(c.point, c.entry()) && j.plain(now, c.holders)
+func (j *Juror) hasPlainFirst(now role.Moment, c *openCase) bool {
+	return c.first != nil && j.plain(now, c.first.holders)
 }
 
-// outbid says whether an unlisted item has a case that is no plain listing.
+// isOwed says whether a case is one that every honest juror would have listed.
+func (j *Juror) isOwed(now role.Moment, c *openCase) bool {
+	return !c.closed && c.class == listing && !j.isListed(c.point, c.entry()) && j.hasPlainFirst(now, c)
+}
+
+// prefersFirst says whether an unlisted item is better proposed with the lowest count: its longer proof may be junk, or has not got it listed.
+func (j *Juror) prefersFirst(now role.Moment, c *openCase) bool {
+	if c.first == c.highest || !j.hasPlainFirst(now, c) {
+		return false
+	}
+	return c.proposed > 0 || c.coveredBy != 0 || j.loudness(now, c.highest) != listing
+}
+
+// outbid says whether an unlisted item has a case that is no plain listing, or lacks a plain first proof.
 func (j *Juror) outbid(now role.Moment, k key) bool {
 	c := j.cases[k]
-	return c != nil && c.class&recount == 0 && (c.class != listing || !j.plain(now, c.holders))
+	return c != nil && c.class&recount == 0 && (c.class != listing || !j.hasPlainFirst(now, c))
 }
 
 // undercuts says whether a proof with these holders would mend that.
