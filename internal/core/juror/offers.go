@@ -35,12 +35,6 @@ func (j *Juror) request(now role.Moment, p point) []wire.Message {
 	return []wire.Message{*o.request}
 }
 
-// awaited returns from when other jurors may be asked for a proof.
-func (j *Juror) awaited(now role.Moment, k key) time.Duration {
-	o, _ := j.offers.get(k)
-	return max(now.Mono, o.due)
-}
-
 // TakeOffer notes an offered proof that would be news, and returns a request if the juror needs it now.
 // The offer may be false, so the proof is judged afresh when it comes.
 func (j *Juror) TakeOffer(now role.Moment, m wire.Message, o rules.Offer) (out []wire.Message) {
