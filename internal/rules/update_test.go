@@ -36,6 +36,7 @@ func TestFalseUpdates(t *testing.T) {
 		"another epoch":     func(u *rules.Update) { u.Epoch++ },
 		"another jury":      func(u *rules.Update) { u.Jury++ },
 		"another time":      func(u *rules.Update) { u.Time = u.Time.Add(time.Millisecond) },
+		"a pulse added":     func(u *rules.Update) { u.Pulse = true },
 		"another item":      func(u *rules.Update) { u.Entries[0].Item = rulestest.Item(2) },
 		"another count":     func(u *rules.Update) { u.Entries[0].Count++ },
 		"a later count":     func(u *rules.Update) { u.Entries[0].CountedIn++ },

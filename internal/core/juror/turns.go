@@ -1,7 +1,7 @@
 package juror
 
 // Every update costs every peer, so one juror at a time should make them: the lead, once in a beat.
-// That is the first in rank, until another has a fair part of the plain listings certified, and so shows it to be slow, down or lying.
+// That is the first in rank, until another ends more waiting for plain listings, and so shows it to be slow, down or lying.
 //
 // Jurors need not agree on who leads. The others keep the order of their ranks, so a wrong guess costs one wait.
 
@@ -19,8 +19,8 @@ type turns struct {
 	lead int
 	// proposers has the rank from which each proposal came first, by digest: an update does not say.
 	proposers lately[[32]byte, int]
-	// beatAt is when the lead last proposed plain listings, and ledAt when it last had some certified.
-	beatAt, ledAt time.Duration
+	// beatAt is when the lead last proposed plain listings, and ledAt when it last had some certified, and so had its merit.
+	beatAt, ledAt, merit time.Duration
 }
 
 // waiting is how long something has waited to be proposed.
@@ -171,33 +171,19 @@ func (j *Juror) makeWay(now role.Moment) {
 	}
 }
 
-// earnsLead says whether the plain listings that have just been closed are a fair part of those that wait, and mostly the oldest.
-// Or a liar could take the lead with any one, or with the half that other liars vote for, whenever the lead is slow.
-func (j *Juror) earnsLead(now role.Moment, listed int) bool {
-	left, oldest := 0, 0
+// follow takes the total wait of the plain listings that a rank has just had certified. It leads if that is more than the lead's, which halves in each beat.
+// So a liar gains nothing by a few entries, or by the half that other liars vote for; and jurors soon agree, whatever they have missed.
+func (j *Juror) follow(now role.Moment, rank int, waited time.Duration) {
+	merit := j.merit >> ((now.Mono - j.ledAt) / j.gathering(now, listing))
+	if rank != j.lead && waited <= merit {
+		return
+	}
 	for _, c := range j.order {
-		switch {
-		case c.class != listing, !c.closed && j.isListed(c.point, c.entry()): // by another jury
-		case !c.closed:
-			left++
-		case left+oldest < listed:
-			oldest++
+		if rank == j.rank && rank != j.lead && c.proposed == 0 { // A new lead waits no longer for others' ballots.
+			c.heldUntil = 0
 		}
 	}
-	vacant := now.Mono-j.ledAt > now.Stretch(params.Heartbeat) // So a juror that missed a change of lead soon follows the others.
-	return (vacant || listed >= min(rules.MaxEntries/2, left/4)) && 3*oldest > 2*listed
-}
-
-// follow gives a rank the lead. A new lead waits no longer for others' ballots.
-func (j *Juror) follow(now role.Moment, rank int) {
-	if rank == j.rank && rank != j.lead {
-		for _, c := range j.order {
-			if c.proposed == 0 {
-				c.heldUntil = 0
-			}
-		}
-	}
-	j.lead, j.ledAt = rank, now.Mono
+	j.lead, j.merit, j.ledAt = rank, max(merit/2, waited), now.Mono
 }
 
 // Restart begins every wait again, but for those of open ballots. After a stall all ranks are overdue, and would all propose the same entries.
