@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"regexp"
+	"slices"
 	"strconv"
 )
 
@@ -74,6 +75,9 @@ func (s *segment) size() int64 { return s.written + int64(len(s.pending)) }
 // append buffers a record and returns the offset of its payload.
 func (s *segment) append(payload []byte) int64 {
 	at, length, sum := s.size(), uint32(len(payload)), crc32.Checksum(payload, castagnoli)
+	if more := headerBytes + len(payload); more > cap(s.pending)-len(s.pending) {
+		s.pending = slices.Grow(s.pending, more+min(len(s.pending), keptBufferBytes/8)) // Go's own steps are small, and each leaves garbage.
+	}
 	s.pending = append(s.pending, s.marker...)
 	s.pending = binary.BigEndian.AppendUint32(s.pending, length)
 	s.pending = binary.BigEndian.AppendUint32(s.pending, sum)
