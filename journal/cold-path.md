@@ -65,7 +65,25 @@ Past listings are written at a random time, where all nodes did so as an epoch b
 - Scenes kept frames that were now only lent. A lent body is now wiped as its tick ends, so such a fault fails at once.
 - A short header let a liar put 131,000 messages in one tick's read, four times as many as before. Reading now stops at what a window can hold.
 
-## What is left
+## The second pass
 
-In a simulation of 189 peers, a peer sent 146 frames a second: 56 for slots and heartbeats, 17 to announce updates, 12 to announce proofs, 12 for holders' own paths, 10 for tallies, 9 for batches, and the rest for a dozen kinds.
-UDP would halve the price of each, and needs its own retries. Go's monitor thread takes 4, and only a process with no ordinary system call lets it sleep.
+The target was now 80, and **is missed again.** These are two profiles of `siege` among 150, where every honest peer is a juror. Others' changes lie between them, and rows that nothing touched fell by about a tenth too.
+
+| | before | after | change |
+|---|--:|--:|---|
+| Go's monitor thread | 12.3 | 6.0 | The API's sockets are read and written by raw calls, as the links' are |
+| asking which links have data | 5.5 | 3.5 | The kernel names a socket only when something new has come |
+| finding the next hop | 1.6 | 0.5 | It needs one step of the way, and not all of it |
+| the rest of 220 frames each way | | 64 | |
+| 6.8 syncs, and reads | | 22 | |
+| taking frames apart, and routing | | 20 | |
+| the API's calls, without their stamps | | 25 | |
+| waking, and chores | | 21 | |
+
+A frame costs its two ends 31 µs: 16 in the kernel to send it, 5 to receive it, 7 in TLS. So only fewer frames will do much more. UDP would halve the price of each, and needs its own retries.
+One client's `POST /v1/observations` took a median of 1.4 to 4.0 ms in three idle networks of 60, and 2.3 to 3.8 ms before the ring.
+
+**At two hops** an ordinary peer's largest cost was checking the proofs that it only carried: 103 of 894, among 2,500. The first carrier now leaves that to the next peer, who bans the link for that prover alone.
+So a juror can be sent a forgery each minute in the name of each committee, and no longer only one for each link. At three hops the second carrier checks, or those would be thousands. The gain is reckoned, and was not run at that size.
+
+**Rules that we failed to remove.** Without sparing a slow neighbour long messages, `TestAFloodOfClaimsLeavesSlowPeersCurrent` fails on slow cores. Without dating an echo by the oldest bytes that it covers, it fails on thin lines.

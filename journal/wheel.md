@@ -48,3 +48,11 @@ Simulated likewise among 105 peers, for one epoch of 30 s, with seeds 5 and 6:
 | 1,000, and the holder's own path waits | at its slot | two ticks after | 0.81, 0.72 | 1.37, 1.29 |
 
 We had guessed that the tighter timing would be quicker. We suppose that more reports then just miss a frame. The turn is now a second (`e5a10cd0`), which outdates the first and third points above.
+
+## The holder's own path
+
+In a simulated `siege` of 420 peers, each sent 179 frames a second: 68 for heartbeats and slots, 19 on holders' own paths, 16 each for proofs and announcements of updates, 15 for announcements of proofs, and 13 for batches and seals.
+
+The own path had not waited, because its member must have a report before its turn. Turns now come at their seats' slots, so it does, and the batch can share the shares' frame. The steps before a slot also grow with the tick.
+
+Among 126 peers, with seeds 5 and 6, that took frames from 219 and 210 a second to 215 and 204, and p99 from 1.11 and 1.21 s to 1.09 and 1.34 s. A peer there has five other committees. Among 1,000 it has 46, and we reckon on up to 19 frames.

@@ -45,7 +45,7 @@ Direct writes are not throttled, and over zeros they allocate nothing. We had me
 | option | |
 |---|---|
 | Direct writes to each epoch's file | Not built. A sync often covers several epochs. Reads would find nothing cached. Each sync would waste the rest of a page, or rewrite one that was synced |
-| **A ring in front of the files** (`1f6291ca`) | One write and one flush for any number of epochs. The files keep their format and their cache, and are whole after a kill. Each sector has its own checksum, so a torn write is told from damage. All is written twice |
+| **A ring in front of the files** (`1f6291ca`) | One write and one flush for any number of epochs. The files keep their format and their cache. [At first they were written early, which could lose them](bugs/a-half-written-file-was-cleared.md). Each sector has its own checksum, so a torn write is told from damage. All is written twice |
 
 **We hoped for one place in the throttle, and got two.** This machine's ext4 has no journal, and writes the inode in every `fdatasync`, since its times have changed. A sync of one file waits three times, however it is written.
 
@@ -56,6 +56,20 @@ Sixty test programs filled two cores, and each tried to sync two epochs 6.7 time
 | the files | 120 | 79 | 68 | 29 | 119 | 41 |
 | the ring | 26 | 43 | **213** | 15 | 15 | 10 |
 
-It saves little CPU: a sync takes about 250 µs in a loaded node. By itself it did not save 250 peers on eight cores, which made 3.4 syncs a second with it and 3.9 without.
+That first ring saved little CPU: a sync took about 250 µs in a loaded node. By itself it did not save 250 peers on eight cores, which made 3.4 syncs a second with it and 3.9 without.
+
+## What else was in the throttle
+
+With the ring, 1,000 peers made two syncs a second where they had made 0.4, among other changes. But 200 still said that their disks were behind. So we traced every request to the disk, among 42 peers with epochs of 10 s.
+
+| throttled requests of a node in an epoch | |
+|---|--:|
+| the ring: an inode and a flush for each of 37 syncs | 71 |
+| **past listings: four files replaced, with their folders synced and their old blocks discarded** | **35** |
+| the log's files: written, created and deleted | 12 |
+| the mark | 3 |
+
+Every process wrote its past listings within the same 10 s, which by itself is all that the throttle gives 1,000. While a machine is short of time they now wait in the log, for one to three minutes.
+A node that is killed meanwhile may take those epochs for a gap, and fetch them. The time between syncs that nobody hurries now runs from the end of the last. Neither change was timed by itself.
 
 We left the throttle itself (`wbt_lat_usec`) alone, since a packaged node cannot change it.

@@ -9,7 +9,7 @@ from pathlib import Path
 HERTZ = 199
 MODULE = "tallyfold.org/tallyfold/"
 # Every role calls these, so their time goes to their callers.
-HELPERS = re.compile(r"/(wire|rules|sig|evidence|overlay|roster|flow|role|params)[./]")
+HELPERS = re.compile(r"/(wire|rules|sig|evidence|overlay|roster|flow|role|params|thrift)[./]")
 # The first of these that any of a stack's functions matches is its kind of work.
 WORK = {
     kind: re.compile(pattern)
