@@ -104,7 +104,11 @@ func (j *Juror) TakeProof(now role.Moment, from roster.ID, m wire.Message, proof
 	}
 	wanted := j.isNews(p, entry) || j.demanded(now, p.key) && !j.supports(p) || j.undercuts(now, p.key, holders)
 	if wanted && j.hears(proof.Item) {
-		j.queue(now, &exhibit{point: p, proof: proof, holders: holders, from: Liar{from, m.Kind}, intake: j.intakeFor(holders), bytes: waitingBytes(len(m.Body))})
+		suspect := Liar{Peer: from, Kind: m.Kind}
+		if j.seat.Router.Unchecked(from, m) {
+			suspect.Carried, suspect.Origin = true, m.Origin
+		}
+		j.queue(now, &exhibit{point: p, proof: proof, holders: holders, from: suspect, intake: j.intakeFor(holders), bytes: waitingBytes(len(m.Body))})
 	}
 }
 

@@ -7,9 +7,43 @@ import (
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/core/route"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
 )
+
+func TestAFalseProofPastItsFirstCarrierClosesOnlyItsOwnWay(t *testing.T) {
+	net := rulestest.New(45, func(s *roster.Sizes) { s.CommitteeSize, s.Hops, s.Links = 5, 2, 1 })
+	juror := net.Juries(1)[0].Jurors[0]
+	router := route.NewRouter(net.Layout, juror)
+	provers, carrier := map[roster.ID][]roster.ID{}, juror
+	for committee := range net.Layout.Committees() {
+		way := route.Way(nil, net.Layout, wire.Message{}.Along(router.Place.Seat, net.Layout.At(committee, router.Place.Seat), juror))
+		if len(way) == 3 {
+			if provers[way[1]] = append(provers[way[1]], way[0]); len(provers[way[1]]) == 2 {
+				carrier = way[1]
+			}
+		}
+	}
+	c := newCluster(net)
+	check(t, c.until(c.nodes, c.fresh))
+	prove := func(prover roster.ID, proof rules.Proof) {
+		c.inject(prover, carrier, net.Message(proof, 1).Along(router.Place.Seat, prover, juror))
+		for range 4 {
+			check(t, c.tick())
+		}
+	}
+	for i := range 3 {
+		forged := net.Proof(itemOf(i), 4, 1)
+		forged.Reports[3] = rulestest.Forged(forged.Reports[3])
+		prove(provers[carrier][0], forged)
+	}
+	if n := c.nodes[juror]; n.Status(c.now(n)).Counters["bans"] != 1 {
+		t.Errorf("of three forgeries the juror should find one, and found %d", n.Status(c.now(n)).Counters["bans"])
+	}
+	prove(provers[carrier][1], net.Proof(itemOf(0), 4, 1))
+	check(t, c.until(c.nodes, lists(itemOf(0), 4)))
+}
 
 // A tick of a peer among 1,000, in which three mates each have it carry a probe to 40 committees.
 func BenchmarkCarryingProbes(b *testing.B) {

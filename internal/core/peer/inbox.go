@@ -20,6 +20,8 @@ type incoming struct {
 	wire.Message
 	from flow.Sender
 	came time.Duration
+	// unchecked says that this is a proof for which the neighbour does not vouch.
+	unchecked bool
 }
 
 // An offence is a kind of message from a neighbour. For the kinds that peers carry without
@@ -41,6 +43,9 @@ func (in *incoming) offence() offence {
 		}
 	case wire.Receipt, wire.Answer, wire.Head, wire.HeadVotes:
 		o.carried, o.origin = in.Routed, in.Origin
+	}
+	if in.unchecked {
+		o.carried, o.origin = true, in.Origin
 	}
 	return o
 }
@@ -67,7 +72,7 @@ func (p *Peer) Receive(now clock.Time, from roster.ID, frame []byte) (refused er
 			return p.leaveUnread(from)
 		}
 		p.counts.receivedBytes[min(m.Kind, wire.Kinds)] += uint64(len(m.Body))
-		switch in := (incoming{m.Message, flow.Sender{Link: from}, now.Mono}); {
+		switch in := (incoming{Message: m.Message, from: flow.Sender{Link: from}, came: now.Mono}); {
 		case m.Kind == wire.Heartbeat && !m.Routed:
 			refused = cmp.Or(p.hear(from, m.Message), refused)
 		case p.banned(in), !p.admits(&in), isShort && m.Routed && !short.Takes(in.from.Seat):
@@ -135,7 +140,7 @@ func (p *Peer) admits(in *incoming) bool {
 		return false
 	case !in.Routed:
 	case t != nil && t.seated() && t.seat.Router.Admits(in.from.Link, in.Message):
-		in.from.Seat = t.seat.Router.Lane(in.from.Link, in.Message)
+		in.from.Seat, in.unchecked = t.seat.Router.Lane(in.from.Link, in.Message), t.seat.Router.Unchecked(in.from.Link, in.Message)
 	case t != nil && !t.seated() && in.Kind == wire.Answer && in.To == p.self && in.Detoured && in.Via == in.from.Link: // See AskTally.
 		origin, _ := t.rules.Layout.Place(in.Origin)
 		in.from.Seat = origin.Seat

@@ -110,6 +110,17 @@ func (r *Router) Admits(from roster.ID, m wire.Message) bool {
 	return at > 0 && hops[at-1] == from
 }
 
+// Unchecked says whether a peer passes a proof on without verifying it: it is the first carrier on the prover's own path.
+// So a forgery gets one hop further, in the name of one of the few provers who have that carrier.
+func (r *Router) Unchecked(by roster.ID, m wire.Message) bool {
+	if !m.Routed || m.Kind != wire.Proof && m.Kind != wire.Recount {
+		return false
+	}
+	var space [12]roster.ID
+	origin, _ := r.layout.Place(m.Origin)
+	return origin.Seat == m.Path && slices.Index(Way(space[:0], r.layout, m), by) == 1
+}
+
 // Next returns the neighbour to which this peer gives a routed message: itself, if it is for
 // itself. One end of a path skips it if the other is its neighbour, as most are in a small network.
 func (r *Router) Next(m wire.Message, heard func(roster.ID) bool) roster.ID {
