@@ -33,7 +33,7 @@ type uncertified struct {
 func (p *Peer) gather(u uncertified) params.Work {
 	c, coming := &p.checker, &p.feed.Updates.Coming
 	if slices.Contains(*coming, u.name) { // The first copy may be false.
-		c.gathered, c.due = append(c.gathered, u), 0
+		c.gathered = append(c.gathered, u)
 		return params.PairingWork / 8
 	}
 	if len(c.gathered) == 0 {
