@@ -101,7 +101,7 @@ func (m *Metronome) stretch() float64 {
 	return m.Tempo()
 }
 
-// Slowdown returns by how much to divide the budgets of a calm tick.
+// Slowdown returns by how much to divide the budgets of a calm tick. A long one has more only once messages have shown that more fits.
 func (m *Metronome) Slowdown() float64 {
-	return float64(params.TickWork) / float64(cmp.Or(m.room, params.TickWork))
+	return float64(params.TickWork) / float64(max(m.Work, min(cmp.Or(m.room, params.TickWork), params.TickWork)))
 }

@@ -25,9 +25,10 @@ const (
 	// TempoEase is how far the tempo comes back in a turn: all the way in 15 s.
 	TempoEase = 0.1
 	// These make a strain of one: a message's wait for its turn, a plain listing's at a juror,
-	// a sync's length, and a tick's lateness. Each is well short of what would make a peer stale.
+	// a sync's length, the age of the last pulse or head, and a tick's lateness. Each is well short of what would make a peer stale.
 	LateMessage = Heartbeat / 2
 	LateListing = Stuck + Heartbeat/2
 	LateSync    = Lag / 2
+	LateList    = 2 * Idle
 	LateTick    = 3 * Tick
 )

@@ -75,6 +75,9 @@ func (p *Peer) keepPace() {
 		Carried: float64(own) / copies, Loud: float64(loud*max(sizes.Paths, t.rules.Layout.Paths())) / copies,
 		Planned: float64(sizes.PlannedMail) * t.rules.Rate(),
 	}
+	if signs.Starved { // Liars can make the list old, but cannot make ticks late on a machine with room.
+		signs.Strain = max(signs.Strain, over(p.feed.Standing.ListAge(p.now.Time), params.LateList))
+	}
 	if t.seated() {
 		p.addRolesSigns(t, &signs)
 	}
