@@ -88,3 +88,7 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `reporter`'s transcript `failed-home.txt` | after three timeouts, a home's next report asked a fallback at once | Lateness set that off, so a home now counts as failed only once a fallback has given a receipt in its place. The same steps show a plain first try, and further steps the new rule. `TestHoldersMeetAtOneFallback` and the other scenes of failed homes are unchanged | |
 | `member.TestALedgerAgreesWithAMap` | a member's terms are a set, with the right sum | The same steps, on the lists that replaced the table | |
 | `prover`'s transcripts `congested`, `congested-joined`, `joined`, `quiet` and `unheard` | which recounts give way; that loud holders keep no count down; that a rotten proof is not sent | A pressed member now offers its recounts, the juror chooses among loud holders, and a new jury is offered what it was sent. The same cases show that, with requests added | |
+| `thrift.TestAMachineIsCrowdedWhileTicksWakeLate` | late ticks make a machine crowded, and one pause does not | `flow.TestTheTempoFollowsTheWaitForACore`, as the core now measures that | |
+| `peer.TestACrowdedPeerDozesAndSyncsItsMailWithinTheGap` | longer ticks, and two or three syncs in two gaps | The same limits, with ticks that are really late in place of a flag. Fewer ticks fit the two gaps | |
+| `flow.TestProgressIsSlowOnlyWhileAPeerIsPressed` | progress is four times slower for 10.5 s after a strain, and then not at all | Four times slower for the first 5 s, and not at all from 15 s on. **Weaker** between those, where the tempo now eases off | |
+| `sim.TestSlowCoresGoOnListingAtFiveTimesTheirCapacity`, `TestFullMachinesRecoverFromACut` | L130 | Their marks are off. Limits, seeds and prices are the same, but a simulated call now checks its stamps together and in turns, as the API does | |

@@ -159,7 +159,7 @@ func (m *Member) spareWait(now role.Moment, rank int, urgent bool) role.Wait {
 // turnOf returns the number of a seat's latest turn. That comes at its slot, when its path has just brought its reports.
 func (m *Member) turnOf(now role.Moment, seat int) (turn int64, untilNext time.Duration) {
 	every := params.Turn(m.seat.EpochLength())
-	if now.Pressed {
+	if now.Pressed && now.Crowded { // That saves hardly any bytes.
 		every *= 2
 	}
 	at := time.Duration(now.Wall.UnixNano()) - route.Slot(seat)
