@@ -70,7 +70,7 @@ func (m *Member) share(now role.Moment) {
 			h.marks, due = h.marks&^unshared, append(due, h)
 		}
 	}
-	if m.near = nil; len(due) == 0 || now.Pressed && !now.Crowded { // Its lines are full, and it would make the batches late.
+	if m.near = nil; len(due) == 0 || now.Tight && !now.Crowded { // Its lines are full, and it would make the batches late.
 		return
 	}
 	slices.SortStableFunc(due, func(a, b held) int { return m.loudness.Quieter(a.holder, b.holder) })
