@@ -404,3 +404,41 @@ func TestAPressedLeadKeepsUpWithRecounts(t *testing.T) {
 		t.Errorf("4 s after the last of %d recounts, %d are certified", perTick*ticks, listed)
 	}
 }
+
+// Recounts must neither starve behind late listings and slow ballots, nor take more than was planned for them.
+func TestAPressedLeadProposesRecountsAtThePlannedRate(t *testing.T) {
+	const seconds, perTick, ballotTakes = 20, 12, 4 * time.Second
+	s, _ := begin()
+	s.Now.Pressed = true
+	holders, votes, proposed := network.Roster.IDs(), map[time.Duration][]wire.Message{}, 0
+	for tick := range int(seconds * time.Second / params.Tick) {
+		for i := tick * perTick; i < (tick+1)*perTick; i++ {
+			p, count := rules.Proof{Item: rulestest.Item(i), CountedIn: jury.Epoch}, 4
+			if i%perTick > 0 {
+				s.List.Add(rules.Entry{Item: p.Item, Count: count, CountedIn: jury.Epoch})
+				count++
+			}
+			for _, holder := range holders[5*i%(len(holders)-5):][:count] {
+				p.Reports = append(p.Reports, network.Report(p.Item, holder, jury.Epoch))
+			}
+			s.j.TakeProof(s.Now, 0, network.Message(p, jury.Epoch), p)
+		}
+		s.Now.Time = s.Now.Add(params.Tick)
+		for _, m := range votes[s.Now.Mono] {
+			s.j.TakeVote(m.To, vote(m.To, rulestest.Must(rules.ReadProposal(m.Period, m.Body))))
+		}
+		out := s.j.Tick(s.Now, func(roster.ID) bool { return true })
+		for _, m := range slices.DeleteFunc(out.Messages, func(m wire.Message) bool { return m.Kind != wire.Proposal }) {
+			votes[s.Now.Mono+ballotTakes] = append(votes[s.Now.Mono+ballotTakes], m)
+			if p := rulestest.Must(rules.ReadProposal(m.Period, m.Body)); m.To == s.Seat.Self && len(p.Entries) > 0 && p.Entries[0].Count > 4 {
+				proposed += len(p.Entries)
+			}
+		}
+		for _, u := range out.Certified {
+			s.j.TakeUpdate(s.Now, u)
+		}
+	}
+	if planned := seconds * network.Roster.Sizes.PlannedListings; 5*proposed < 4*planned || proposed > planned+rules.MaxEntries/2 {
+		t.Errorf("it proposed %d recounts, where %d were planned", proposed, planned)
+	}
+}

@@ -122,11 +122,12 @@ func (j *Juror) cover(now role.Moment, h *hearing) {
 		hold(&j.idle, trip(now))
 	}
 	named := j.casesOf(&h.motion)
-	if h.rank == j.lead && len(named) > 0 { // Only the lead is left until its next beat too, or liars in turn would be.
-		if named[0].class == listing {
-			j.beatAt = max(j.beatAt, h.began)
-		}
-		behind += max(0, j.beatAt+j.gathering(now, listing)-now.Mono)
+	switch beat := j.gathering(now, listing); { // Only the lead is left more, or liars in turn would be.
+	case h.rank != j.lead || len(named) == 0:
+	case named[0].class == listing:
+		behind, j.beatAt = behind+beat, max(j.beatAt, h.began)
+	case now.Mono < j.beatAt+2*beat: // A later beat may carry them.
+		behind += beat + ballotTime(now, listing, 0)
 	}
 	for _, c := range named {
 		hold(&c.waiting, ballotTime(now, c.class, len(named)))
