@@ -34,6 +34,10 @@ func TestTranscripts(t *testing.T) {
 		s := &stage{}
 		return s.Begin(network.Layout.At(roletest.Home, 3), s, transcript.Verbs{
 			"reports": s.reports, "junk": s.junk, "request": s.request, "where": s.where, "named": s.named,
+			"update": func(c *transcript.Command) {
+				s.p.TakeUpdate(network.Update(network.Proposal(s.Now.Wall, s.Entries(c)...)))
+				s.List.Add(s.Entries(c)...)
+			},
 			"resend": func(*transcript.Command) { s.p.Resend(s.Now) },
 		})
 	})
