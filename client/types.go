@@ -213,7 +213,7 @@ type Status struct {
 	Standing
 	Why            string            `json:"why,omitempty" doc:"Why the node is stale or has no epoch."`
 	Error          string            `json:"error,omitempty" doc:"Set with code 503, while the node has no epoch."`
-	Cause          *Trouble          `json:"cause,omitempty" doc:"For a stale node, what brought that about."`
+	Cause          *Trouble          `json:"cause,omitempty" doc:"For a stale node, what brought that about. A disk that hangs is named even before."`
 	NotCounted     *Trouble          `json:"not_counted,omitempty" doc:"Why the node's mail is not being counted, if it is not."`
 	Warnings       []Trouble         `json:"warnings,omitempty" doc:"What may stop the node or its network."`
 	Release        string            `json:"release,omitempty" doc:"The program's version."`

@@ -180,6 +180,8 @@ func (p *patient) checkNode() Finding {
 		return doubt("systemctl start tallyfold, or tallyfold run --dir "+p.dir, "it is not running, so some checks could not be made")
 	case p.early && !s.Stale:
 		return good("waiting for its version of the roster to begin, and answering lookups meanwhile")
+	case s.Cause != nil && !s.Stale:
+		return failure(s.Cause.Fix, "it takes no mail: %s", s.Cause.Found)
 	case s.Cause != nil:
 		return failure(s.Cause.Fix, "it is stale: %s", s.Cause.Found)
 	case s.Epoch == 0:

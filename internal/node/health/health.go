@@ -56,18 +56,19 @@ func finding(topic, fix, format string, args ...any) *client.Trouble {
 	return &client.Trouble{Topic: topic, Found: fmt.Sprintf(format, args...), Fix: fix}
 }
 
-// Cause returns why a node is stale, or nil if it is not. Each case would also
+// Cause returns why a node is stale or its disk hangs, or else nil. Each case would also
 // bring about those below it, so the first that holds is the one to put right.
 func Cause(f Facts) *client.Trouble {
 	s, all := f.Status, len(f.Status.Neighbours)
 	required := f.InForce.PolicyUnder(f.Genesis).Protocol
 	lag := time.Duration(s.UpdateLagMS) * time.Millisecond
+	hangs := f.Syncing > params.Fresh/2 // It then takes no mail, but is current until something is listed.
 	switch {
-	case !s.Stale:
+	case !s.Stale && !hangs:
 		return nil
 	case s.DiskError != "":
 		return finding("disk", "free some space, and restart the node", "the disk has failed, so the list cannot be kept: %s", s.DiskError)
-	case f.Syncing > params.Fresh/2:
+	case hangs:
 		return finding("disk", "look for the disk's errors in the kernel's log, and for a lack of descriptors", "the disk has not finished a write in %v", f.Syncing.Round(time.Second))
 	case required > s.Protocol:
 		return finding("protocol", upgrade, "roster %d has switched on protocol %d, and this program speaks only up to %d", f.InForce.Version, required, s.Protocol)
