@@ -113,3 +113,20 @@ func TestFormerKeysDoNotFillTheMemory(t *testing.T) {
 		t.Errorf("the store takes %d MiB", s.Bytes()>>20)
 	}
 }
+
+// Such a page is no news, so its sender is rested like any other's.
+func TestAPartnerThatSendsOnlyOtherCommitteesReportsIsRested(t *testing.T) {
+	w := newTown(t, 70, 100)
+	w.passEpochs(3)
+	h, foreign := w.houses[0], 0
+	for slices.Contains(w.keepersOf(rulestest.Item(foreign)), 0) {
+		foreign++
+	}
+	liar := h.partners[0]
+	h.ask(w.now(h), liar)
+	page := appendNumbers([]byte{pageForm, hasMore}, uint64(liar.askedAt), liar.run, liar.since, 1, 1, 2)
+	page = wire.AppendSized(page, w.net.Report(rulestest.Item(foreign), 1, 1).Pack(nil))
+	if asks, _ := h.Take(w.now(h), liar.id, wire.Message{Kind: wire.Window, Body: page}); len(asks) > 0 {
+		t.Error("the member asks it again at once")
+	}
+}
