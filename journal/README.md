@@ -34,6 +34,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [panel](panel.md) | less gossip among jurors; a panel for recounts, since removed |
 | [narrow-jury](narrow-jury.md) | half of a jury does its work, while it has votes to spare |
 | [late-jury](late-jury.md) | why recounts failed first among 1,000 peers; retries that only offer |
+| [proofs-on-demand](proofs-on-demand.md) | why a late jury is sent only the recounts and junk that are proposed; how few recounts would do |
 | [signature-count](signature-count.md) | who checks what, and what was saved |
 | [heads](heads.md) | a list is whole if witnesses have signed for it, whatever the neighbours say |
 | [past listings](past-listings.md) | heads vouch for a week of listings, so any one member can give them |

@@ -9,6 +9,6 @@ And a count of 44 stayed, for 194 holders, for as long as most of those were lou
 
 **Fix.** It goes by all the holders, and puts nothing off while the next epoch's entry is due.
 
-**Cost.** A congested member makes a small recount before such an entry.
+[Since then](../proofs-on-demand.md), such a recount is simply no news, and so holds nothing up.
 
 **Found by** a review of the fix for P12.
