@@ -23,15 +23,16 @@ type ballot struct {
 	// asked has a place for each rank whose vote is wanted. It says that the proposal was sent on the present link.
 	asked   []bool
 	widened bool
-	// It had so many votes at countedAt, and fewer before.
+	// It had so many votes at countedAt, and fewer before. The last few are not counted.
 	counted   int
 	countedAt time.Duration
 	// Once the votes have failed together, suspects has the groups of ranks that are yet to be checked, and sound the votes that have held.
 	suspects [][]int
 	sound    map[int][]byte
-	// update is set once it is certified. loaded says that another ballot has its entries too.
-	update *rules.VerifiedUpdate
-	loaded bool
+	// update is set once it is certified. loaded says that another ballot has its entries too. readyAt is the later of those times.
+	readyAt time.Duration
+	update  *rules.VerifiedUpdate
+	loaded  bool
 }
 
 // TakeVote takes a juror's vote. It is not checked until there is a majority, and then all at once.
@@ -56,7 +57,7 @@ func (j *Juror) carries(votes map[int][]byte) bool {
 
 // ask sends a ballot's proposal to those who lack it, as their links come up. So a ballot outlasts a cut.
 func (j *Juror) ask(now role.Moment, b *ballot, up func(rank int) bool) {
-	if len(b.votes) > b.counted || now.Headless {
+	if len(b.votes) > b.counted && !j.nearlyCarries(b) || now.Headless {
 		b.counted, b.countedAt = len(b.votes), now.Mono
 	}
 	reach := len(j.jury.Jurors)

@@ -1,7 +1,7 @@
 package juror
 
-// Whoever is asked for a vote must verify every proof. So only a jury's narrow part is asked, unless its votes are withheld or absent.
-// While they are only slow the rest would be no help, having every proof to fetch.
+// Whoever is asked for a vote must verify every proof. So only a jury's narrow part is asked, unless some of its votes are withheld, absent or far behind.
+// While they are all slow the rest would be no help, having every proof to fetch.
 
 import (
 	"time"
@@ -29,17 +29,21 @@ func (j *Juror) noteWidening(now role.Moment, b *ballot) {
 }
 
 // needsAll says whether the narrow part will not do for a ballot: it has fallen short and shown no quorum since, or its links are gone,
-// or its votes have stopped coming. Those are awaited longer if a quorum has lately voted, and the more are missing: liars seldom leave it far short.
+// or its votes have stopped coming, or only the last few are late. Those are awaited longer if a quorum has lately voted.
 func (j *Juror) needsAll(now role.Moment, b *ballot, up func(rank int) bool) bool {
 	willing := j.jury.NarrowCarries(func(rank int) bool { return j.votedAt[rank] > max(0, b.began-now.Stretch(params.Idle)) && up(rank) })
 	absent := j.worked >= now.Stretch(params.Heartbeat) && !j.jury.NarrowCarries(up) // At first its links may still be coming up.
 	if absent || b.began < j.wideUntil || !willing && !j.width.Narrow(j.jury) {
 		return true
 	}
-	quorum, unit := j.jury.NarrowQuorum(), ballotTime(now, b.class, len(b.points))
-	wait := j.gathering(now, b.class) + 4*unit*time.Duration(quorum-b.counted)/time.Duration(quorum)
-	if willing {
-		wait += unit
+	wait, most := ballotTime(now, b.class, len(b.points)), params.Idle
+	switch {
+	case !j.nearlyCarries(b):
+		wait, most = 5*wait, life(now)/2
+	case willing || b.class != listing:
+		wait *= 2
 	}
-	return now.Mono-b.countedAt >= min(wait, life(now)/2)
+	return now.Mono-b.countedAt >= min(wait, most)
 }
+
+func (j *Juror) nearlyCarries(b *ballot) bool { return 5*b.counted >= 4*j.jury.NarrowQuorum() }

@@ -127,3 +127,21 @@ func TestALeadThatLosesItsNarrowQuorumAsksTheRestAtOnce(t *testing.T) {
 	})
 	w.timeListing()
 }
+
+// The narrow part has its quorum only with jurors on starved machines, whose votes trickle in. The rest have time to spare.
+func TestAJuryDoesNotWaitForTheLastFewOfItsNarrowPart(t *testing.T) {
+	w, narrow, _ := narrowTown(t)
+	quorum := w.jury.NarrowQuorum()
+	w.Drop(scene.Votes, scene.From(narrow[quorum:]...))
+	for i, id := range narrow[quorum-3 : quorum] {
+		w.Delay(time.Duration(i+1)*600*time.Millisecond, scene.Votes, scene.From(id))
+	}
+	var total time.Duration
+	for range 10 {
+		_, took := w.timeListing()
+		total += took
+	}
+	if total > 10*time.Second {
+		t.Errorf("ten items took %v", total)
+	}
+}
