@@ -5,6 +5,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/window"
 	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // reach returns the longest window of the versions that the peer serves, or soon will.
@@ -21,7 +22,7 @@ func (p *Peer) seatKeeper(t *term) {
 		return
 	}
 	t.keeper = window.NewKeeper(t.seat, p.window, t.member, t.reporter, p.random, p.now)
-	t.member.Window = t.keeper
+	t.member.Window, t.keeper.Worked, t.keeper.Renew = t.keeper, p.calendar.worked, p.renew
 	if t.version() == 1 && p.cfg.FirstStart {
 		p.window.MarkWhole()
 	}
@@ -36,24 +37,27 @@ func (p *Peer) takeWindow(t *term, in incoming) params.Work {
 }
 
 func (p *Peer) tickKeeper(t *term) {
+	if p.working {
+		p.calendar.worked[p.feed.Epoch] = true
+	}
 	if t.keeper == nil {
 		if p.current && t == p.inForce() { // Nothing can have been lost while the network keeps nothing.
 			p.window.MarkWhole()
 		}
 		return
 	}
-	if p.working || t.keeper.ListedIn == 0 {
-		t.keeper.ListedIn = p.feed.Epoch
-	}
 	kept := t.keeper.Tick(p.now, p.heard, len(p.terms) == 1)
 	p.send(t, kept.Messages...)
 	for _, growth := range kept.Grown {
 		t.prover.TakeGrowth(p.now, member.Growth(growth))
 	}
-	for _, late := range kept.Late {
-		to := p.inForce()
-		if to.seated() && to.rules.Renews(to.rules.EpochOf(late.Original()), p.now.Epoch) && p.feed.List.Covered(late.Item, to.rules.EpochOf(late)) == 0 {
-			p.file(to, late.Renew(p.cfg.Network, to.seat.Key, p.now.Wall), false)
-		}
+}
+
+// renew files a late report under today's date, unless that is of no use. It returns false if that must be tried again.
+func (p *Peer) renew(late evidence.Report) bool {
+	to := p.inForce()
+	if !to.seated() || !to.rules.Renews(to.rules.EpochOf(late.Original()), p.now.Epoch) || p.feed.List.Covered(late.Item, to.rules.EpochOf(late)) > 0 {
+		return true
 	}
+	return p.file(to, late.Renew(p.cfg.Network, to.seat.Key, p.now.Wall), false)
 }

@@ -24,6 +24,7 @@ type Member interface {
 
 // Holder has the peer's own reports.
 type Holder interface {
+	Epochs(yield func(uint64) bool)
 	Held(epoch uint64) int
 	Own(epoch uint64, i int) (evidence.Report, bool)
 	Saved(epoch uint64, i int) bool
@@ -31,8 +32,10 @@ type Holder interface {
 
 // Keeper is the role under one roster version that has a window.
 type Keeper struct {
-	// ListedIn is the latest epoch in which a jury is known to have worked.
-	ListedIn uint64
+	// Worked has the epochs in which the peer saw a jury at work.
+	Worked map[uint64]bool
+	// Renew takes a report of the peer's own that may have had no chance of a listing while it was fresh. It returns false if that must be tried again.
+	Renew func(evidence.Report) bool
 
 	seat   role.Seat
 	store  *Store
@@ -42,10 +45,10 @@ type Keeper struct {
 	holders int
 	random  *rand.Rand
 
-	read     map[uint64]int // how far each of the member's epochs has been taken
-	readOwn  map[uint64]int // and of the holder's
-	lagging  bool           // there is more of them than the last tick took
-	partners []*partner     // mates first
+	read     map[uint64]int     // how far each of the member's epochs has been taken
+	readOwn  map[uint64]reading // and of the holder's
+	lagging  bool               // there is more of them than the last tick took
+	partners []*partner         // mates first
 	views    map[uint64]*view
 	sweptTo  uint64 // the views of earlier epochs have gone
 
@@ -65,8 +68,6 @@ type Output struct {
 	Messages []wire.Message
 	// Grown has the items that have a fresh report, and may have enough holders for a proof.
 	Grown []Growth
-	// Late has those of the peer's own reports that may have had no chance of a listing while they were fresh.
-	Late []evidence.Report
 }
 
 // Growth is an item, and the epoch of its newest report.
@@ -77,7 +78,7 @@ type Growth struct {
 
 // NewKeeper returns one that has not caught up.
 func NewKeeper(seat role.Seat, s *Store, m Member, h Holder, random *rand.Rand, now role.Moment) *Keeper {
-	k := &Keeper{seat: seat, store: s, member: m, holder: h, random: random, read: map[uint64]int{}, readOwn: map[uint64]int{}, views: map[uint64]*view{}}
+	k := &Keeper{seat: seat, store: s, member: m, holder: h, random: random, read: map[uint64]int{}, readOwn: map[uint64]reading{}, views: map[uint64]*view{}}
 	k.CatchUpAnew(now)
 	k.levelIn = s.levelIn[seat.Rules.Roster.Version]
 	s.run = cmp.Or(s.run, random.Uint64())
@@ -158,30 +159,6 @@ func (k *Keeper) takeStored(now role.Moment) {
 	}
 	k.lagging = false
 	maps.DeleteFunc(k.read, func(epoch uint64, _ int) bool { return epoch < k.store.oldest })
-}
-
-// takeLate keeps the peer's own reports whose epochs have closed without a receipt, or with no jury at work.
-// Their committees take them, however long a cut lasts. Each is renewed as often as that happens, but no more are than a node takes mail.
-func (k *Keeper) takeLate(now role.Moment) {
-	var late []evidence.Report
-	room, oldest := now.Budget(params.TickReports)/8, k.store.oldest
-	for epoch := oldest; epoch <= oldest+keptEpochs && !now.Open(epoch); epoch++ {
-		for ; k.readOwn[epoch] < k.holder.Held(epoch) && len(late) < room; k.readOwn[epoch]++ {
-			if k.holder.Saved(epoch, k.readOwn[epoch]) && k.ListedIn >= epoch+rules.Hold {
-				continue
-			}
-			if r, intact := k.holder.Own(epoch, k.readOwn[epoch]); intact {
-				late = append(late, r)
-			}
-		}
-	}
-	if late != nil {
-		k.take(now, late)
-	}
-	if float64(k.holder.Held(now.Epoch)) < params.MailPerSecond*k.seat.EpochLength().Seconds() {
-		k.out.Late = late
-	}
-	maps.DeleteFunc(k.readOwn, func(epoch uint64, _ int) bool { return epoch < oldest })
 }
 
 // take keeps those of some reports that are new, true and within their holders' rooms. It returns them, and how many it verified.

@@ -48,6 +48,8 @@ func (s stored) StoredSince(epoch uint64, from int) ([]evidence.Report, int) {
 	return s[epoch][from:next], next
 }
 
+func (stored) Epochs(func(uint64) bool) {}
+
 func (stored) Held(uint64) int { return 0 }
 
 func (stored) Saved(uint64, int) bool                  { return false }
