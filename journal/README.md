@@ -33,6 +33,8 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [beat](beat.md) | one juror leads, and proposes once in 400 ms |
 | [panel](panel.md) | less gossip among jurors; a panel for recounts, since removed |
 | [narrow-jury](narrow-jury.md) | half of a jury does its work, while it has votes to spare |
+| [jurys-ceiling](jurys-ceiling.md) | a jury that begins narrow, and does no more in a stall; six faults of our own on the way |
+| [one-certificate](one-certificate.md) | listings carry the pulse and ready recounts; the beat of several juries |
 | [late-jury](late-jury.md) | why recounts failed first among 1,000 peers; retries that only offer |
 | [proofs-on-demand](proofs-on-demand.md) | why a late jury is sent only the recounts and junk that are proposed; how few recounts would do |
 | [signature-count](signature-count.md) | who checks what, and what was saved |
