@@ -28,6 +28,7 @@ The seed still fails, by [N85](bugs/a-power-cut-leaves-nodes-in-doubt.md). By ou
 | Any certified head puts the next one off, whole or not | One that names nothing real then stops all heads (`TestACertifiedHeadThatNamesNothingRealMakesNobodyStale`). It may now lack only a sync |
 | Proposing again more seldom as the tempo rises | That made the third cause above worse. A head's age is the period plus the ballot, and only the period is ours to choose |
 | A leader of a later rank does not wait at all | It and the first rank then proposed together for a whole epoch |
+| It leaves a slow first rank as much time as others do | A liar there who stalls kept heads 3.8 to 4.5 s apart on slow cores. Now they are 3.2 to 4.0 |
 
 | not built | why |
 |---|---|

@@ -55,8 +55,11 @@ func (w *Witness) isDue(now role.Moment, rank, kind int) bool {
 	due, wait := w.due(now, rank, kind), w.wait(now, rank)
 	// The later the rank, the more seldom it tries. Or after a long outage all would, all the time.
 	rest := min(now.Stretch(params.Idle), params.BallotLife) + wait*time.Duration(1+rank/params.Proposers)
+	ballot := min(w.ballotTime(now), params.Idle/2)
 	if w.leads(now, rank, kind) {
 		rest, wait = params.Idle, min(wait, time.Duration(rank+1)*params.HeadStep)
+	} else { // Those that a leader has replaced get no more time for being slow.
+		ballot = min(now.Stretch(ballot), params.Idle)
 	}
 	if last, has := w.proposedAt[kind]; now.Mono < due+wait || has && now.Mono < last+rest {
 		return false
@@ -67,7 +70,6 @@ func (w *Witness) isDue(now role.Moment, rank, kind int) bool {
 	// An earlier rank that has proposed is left a ballot's time. But only the first is, or liars in turn could make all doubt.
 	for _, h := range w.hearings {
 		if h.Jury == kind && h.rank < rank && h.came > due-params.Idle/2 {
-			ballot := min(now.Stretch(min(w.ballotTime(now), params.Idle/2)), params.Idle)
 			return now.Mono >= h.came+ballot+now.Stretch(w.wait(now, rank)-w.wait(now, h.rank+1))
 		}
 	}
