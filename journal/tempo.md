@@ -35,6 +35,8 @@ Linux favours a process that has slept, so the median tick is at most 4 ms late 
 | Short heads and ballots have 8 kB of room in a full window | twenty times on thin lines: 1.1 to 1.8% stale → under 0.3%. It was the third size tried on those seeds. Two fresh ones had 0.4 and 1.0% |
 | On full lines turns keep their length, and shares stop only while mail is held back | the slowest listing after that surge, on those two seeds: 7.3 and 9.5 s. Now 3.9 to 4.5 s on four, two of them fresh. The p99 after a split: 4.9 → 7.2 s |
 
+On the last code, five times passed two fresh seeds. The cut passed one of them, and **had one late item of 1,163 on the other**. With machines a quarter slower it has 62, so L130 stays open for those.
+
 **Making mail wait has a price.** At five times, intake alone took three fifths of the cores, for reports that would not be sent. Now the relay's calls wait, and get 429 after 30 s.
 The simulator charges about 78 µs for an observation, where one profile of real processes shows 42. We left that price.
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
@@ -83,12 +84,28 @@ func TestFullMachinesRecoverFromACut(t *testing.T) {
 		t.Skip("it takes a minute")
 	}
 	t.Parallel()
+	cutFullMachines(t, 0.22)
+}
+
+// The same machines are a quarter slower.
+func TestOverfullMachinesRecoverFromACut(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a minute")
+	}
+	t.Parallel()
+	if knownbug.Open(t, "L130", `NotListed:0 Saved:0 Once:0 Epoch:0 `) {
+		return
+	}
+	cutFullMachines(t, 0.17)
+}
+
+func cutFullMachines(t *testing.T, speed float64) {
 	const nodes, cutOff = 84, 24
 	hs := newHardship(t, "siege", workload.Options{
 		Nodes: nodes, Epoch: 20 * time.Second, Epochs: 3,
 		Sizes: map[string]int{"committee_size": 12, "links": 24, "paths": 8, "jury_size": 36},
 	})
-	hs.header.PerMachine, hs.header.Limits = 12, trace.Limits{Cores: 1, Speed: 0.22}
+	hs.header.PerMachine, hs.header.Limits = 12, trace.Limits{Cores: 1, Speed: speed}
 	all := rand.New(rand.NewPCG(1, 1)).Perm(nodes)
 	hs.add(trace.Line{T: 10, Fault: trace.Partition, Sides: [][]int{all[:cutOff], all[cutOff:]}}, trace.Line{T: 25, Fault: trace.Heal})
 	hs.recordCalm(t)
