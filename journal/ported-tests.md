@@ -93,3 +93,4 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `flow.TestProgressIsSlowOnlyWhileAPeerIsPressed` | progress is four times slower for 10.5 s after a strain, and then not at all | Four times slower for the first 5 s, and not at all from 15 s on. **Weaker** between those, where the tempo now eases off | |
 | `sim.TestSlowCoresGoOnListingAtFiveTimesTheirCapacity`, `TestFullMachinesRecoverFromACut` | L130 | Their marks are off. Limits, seeds and prices are the same, but a simulated call now checks its stamps together and in turns, as the API does | |
 | `juror`'s transcripts `proposer`, `standby` and `lead`; `ambush.TestLiarsMakeAJuryFallShortOnlyAFewTimesInAnEpoch` | a listing was proposed again after 2 s; a late rank waited for links to a majority; a pulse went alone; at most `MaxNarrowings` slow items | The same steps show it proposed again once its ballot has ended, which is 5 s; the proposal sent as links come up; and the pulse carried by a listing. The scene's limit is still 3, now written out | |
+| `ambush.TestLiarsWhoSayThatEverySumDiffersPutOffNoProbeAfterAReceipt` | a stand-in for endless strays also took turns at the holder's budget | Strays no longer use that budget, so the stand-in has gone. The limits and the rest are the same. `member.TestAFloodOfStraysLeavesAHolderItsShareOfTheFullRate` has the strays | |

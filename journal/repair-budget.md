@@ -36,6 +36,7 @@ At first (`75960355`) that made a report at the end of a long shelf come ten tim
 - **Equal turns.** Liars can give sweeps and passing on work without end. Among 2,500 peers, the probes after a receipt then fell behind (`TestLiarsWhoSayThatEverySumDiffersPutOffNoProbeAfterAReceipt`). Chores now have weights.
 - **The 10 kB/s of retries after that cut may hardly have been retries.** A calm `siege` among 147 has as much: the liars send three quarters of their forgeries as Retries or Copies, and those are counted before a ban drops them.
 
-**The price.** While liars keep every other chore busy, a member passes on about 20 reports a second, where it could pass 112. Each seat takes them in another order.
+**Passing on has left the loop again.** While liars kept every other chore busy, a member passed on about 20 reports a second at `3e1ec96b`, where it could pass 112. If their holder is gone, nothing else brings those saved reports home, so that made a loss likelier. It has its own rate back (`TestAFloodOfStraysLeavesAHolderItsShareOfTheFullRate`).
+That test also showed that since `22b2f93f` a holder among three louder liars had 785 of 3,478 reports passed on, where turns had given it a quarter. Strays now rank by how many of their holder's have gone before, and all its 1,000 go.
 
 **Outside the budget** is the answer to a Missing, since a saved report's safety rests on its speed. Honest members send one only for a probe, and liars' are bounded by their queue.

@@ -89,12 +89,12 @@ func (s *stage) heard(mate roster.ID) bool {
 }
 
 func (s *stage) Tick() (lines []string) {
-	passed, out := s.m.PassOn(s.Now), s.m.Tick(s.Now, s.heard)
+	out := s.m.Tick(s.Now, s.heard)
 	for _, g := range out.Grown {
 		lines = append(lines, fmt.Sprintf("to the prover: item %d has grown in epoch %d", roletest.Number(g.Item), g.Epoch))
 	}
 	var toMates roletest.Groups
-	for _, m := range append(passed, out.Messages...) {
+	for _, m := range out.Messages {
 		switch seat := slices.Index(seats, m.To); m.Kind {
 		case wire.Share, wire.Batch:
 			reports := rulestest.Must(evidence.Unpack(m.Body))

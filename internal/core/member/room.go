@@ -42,6 +42,7 @@ type account struct {
 	// stored counts those that are at home here, at their twin, and at a later fallback.
 	// Anyone can send a large relay's reports to all their fallbacks, and must crowd out none that are at home.
 	stored [rules.Keepers + 1]int32
+	strays int32
 	// Until the epoch closes, these have their terms for the holder to probe for. Those at a later fallback are in no sum.
 	summed, slid []uint64
 }

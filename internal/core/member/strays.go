@@ -10,6 +10,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -23,6 +24,7 @@ type strays struct {
 	// Of one holder's, each seat begins with those whose tickets name it, so in a backlog all pass on different reports.
 	due     *flow.Ranked[stray]
 	resting flow.FIFO[stray]
+	passing flow.Bucket
 	// Those that come due until lookAt are verified together.
 	lookAt time.Duration
 }
@@ -33,40 +35,47 @@ type stray struct {
 	rest   role.Wait
 }
 
+func newStrays(seat role.Seat) strays {
+	rate := params.PassRate * float64(seat.Sizes().PlannedMail) * seat.Rules.Rate()
+	return strays{due: flow.NewRanked[stray](0), passing: flow.NewBucket(rate, max(2*rate, rules.MaxBatchReports))}
+}
+
 // takeStray takes a report of a logged batch, which may be one. Elsewhere than at the twin a pledge is a mere repeat.
 func (m *Member) takeStray(epoch uint64, s *slot, pledged bool) {
 	if (s.choice >= rules.Keepers || pledged && s.choice == 1) && !s.is(passedOn) {
 		s.marks |= passedOn
 		m.indexes[epoch].strays++
+		m.indexes[epoch].accounts[s.holder].strays++
 		m.queueStray(stray{held: held{s, epoch}})
 	}
 }
 
 func (m *Member) queueStray(s stray) { m.strays.due.Push(m.strayPrice(s), 0, s, 0) }
 
+// strayPrice goes by how many of its holder's will have been passed on when its lap ends. So holders have equal shares.
 func (m *Member) strayPrice(s stray) float64 {
 	if m.indexes[s.epoch] == nil {
 		return 0
 	}
-	stored, lap := m.indexes[s.epoch].account(s.holder).stored[min(s.choice, rules.Keepers)], m.distance(s.ticket)+m.seats()*s.passes
-	return math.Log1p(float64(stored))/2 + math.Log1p(float64(lap))
+	all, lap := m.indexes[s.epoch].account(s.holder).strays, m.distance(s.ticket)+m.seats()*s.passes
+	return math.Log1p(float64(all) * float64(1+lap) / float64(m.seats()))
 }
 
-// PassOn returns Copies of some strays that are due, for the peer's repair loop. It gives one up only once its epoch has surely closed: a clock may be put back.
-func (m *Member) PassOn(now role.Moment) (out []wire.Message) {
+// passStrays passes on those that are due. It gives one up only once its epoch has surely closed: a clock may be put back.
+func (m *Member) passStrays(now role.Moment) {
 	if now.Mono < m.strays.lookAt {
-		return nil
+		return
 	}
-	ss, passed, room := &m.strays, map[uint64][]*slot{}, rules.MaxBatchReports
+	ss, passed := &m.strays, map[uint64][]*slot{}
 	for ss.resting.Len() > 0 && ss.resting.Front().rest.Over(now) {
 		m.queueStray(ss.resting.Pop())
 	}
 	ss.due.Serve(now.Budget(params.TickReports), m.strayPrice, func(s stray, _ float64) bool {
-		if room--; room < 0 {
-			ss.lookAt = now.Mono
+		if ss.passing.Tokens(now.Mono) <= 0 {
 			return false
 		}
 		if ss.lookAt = now.Mono + params.Heartbeat; now.Open(s.epoch) {
+			ss.passing.Spend(now.Mono, float64(s.choice))
 			passed[s.epoch] = append(passed[s.epoch], s.slot)
 		}
 		if ss.due.State("").Waiting > rules.MaxBatchReports { // Otherwise all seats have just passed the same ones.
@@ -77,18 +86,22 @@ func (m *Member) PassOn(now role.Moment) (out []wire.Message) {
 		}
 		return true
 	})
+	if ss.due.State("").Waiting > 0 && ss.passing.Tokens(now.Mono) > 0 { // The tick was too short.
+		ss.lookAt = now.Mono
+	}
 	for _, epoch := range slices.Sorted(maps.Keys(passed)) {
-		bodies, path := map[int][]byte{}, m.seat.Router.Place.Seat
+		bound, path := map[int][]evidence.Report{}, m.seat.Router.Place.Seat
 		for _, r := range m.verified(m.recall(epoch, passed[epoch]...)) {
 			assigned := m.seat.Rules.Assign(r.Item)
 			for earlier := range int(m.choice(r.Item)) {
-				bodies[assigned.Committee(earlier)] = r.Pack(bodies[assigned.Committee(earlier)])
+				bound[assigned.Committee(earlier)] = append(bound[assigned.Committee(earlier)], r)
 			}
 		}
-		for _, committee := range slices.Sorted(maps.Keys(bodies)) {
-			copies := wire.Message{Kind: wire.Copies, Period: m.seat.Rules.Period(epoch), Body: bodies[committee], Lazy: true}
-			out = append(out, copies.Along(path, m.seat.Self, m.seat.Rules.Layout.At(committee, path)))
+		for _, committee := range slices.Sorted(maps.Keys(bound)) {
+			for some := range slices.Chunk(bound[committee], rules.MaxBatchReports) {
+				copies := wire.Message{Kind: wire.Copies, Period: m.seat.Rules.Period(epoch), Body: evidence.PackAll(some), Lazy: true}
+				m.send(copies.Along(path, m.seat.Self, m.seat.Rules.Layout.At(committee, path)))
+			}
 		}
 	}
-	return out
 }

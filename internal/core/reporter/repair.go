@@ -1,6 +1,6 @@
 package reporter
 
-// This file is the repair loop. All that a peer sends for a report after the first try comes out of its one budget, which only more mail can raise.
+// This file is the repair loop. All that a holder sends for a report after the first try comes out of its one budget, which only more mail can raise.
 // Chores take turns. One finds more to do only once it has sent all that it found before, so a backlog makes its messages longer, and not more.
 
 import (
@@ -8,7 +8,6 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -22,11 +21,6 @@ type chore struct {
 	find           func() // fills the outbox
 	found          []wire.Message
 	weight, credit float64
-}
-
-// Also has the loop send another role's repairs.
-func (r *Reporter) Also(find func(role.Moment) []wire.Message) {
-	r.chores = append(r.chores, chore{weight: 2, find: func() { r.out.messages = append(r.out.messages, find(r.now)...) }})
 }
 
 // price returns about what a message costs the network, in probes. One that asks causes a seal and a receipt.

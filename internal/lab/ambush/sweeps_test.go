@@ -40,7 +40,6 @@ func TestLiarsWhoSayThatEverySumDiffersPutOffNoProbeAfterAReceipt(t *testing.T) 
 	seat, disk := role.Seat{Rules: w.Version, Router: route.NewRouter(w.Layout, 0), Key: w.Key(0)}, store.New(&rulestest.Log{})
 	r, savedAt := reporter.New(seat, disk, list.New(), rand.New(rand.NewPCG(1, 1))), map[uint64]time.Duration{}
 	detours := map[uint64]int{}
-	r.Also(func(role.Moment) []wire.Message { return slices.Repeat([]wire.Message{{Kind: wire.Copies}}, 128) }) // They have made strays without end too.
 	for at, items := peer.TickEvery, 0; at < 2*time.Minute; at += peer.TickEvery {
 		now := role.Moment{Time: clock.Time{Wall: w.Genesis.Start.Add(at), Mono: at}, Connected: true, RoundTrip: step}
 		for now.Epoch = w.Genesis.EpochAt(now.Wall); items < int(at.Seconds()*14); items++ {
