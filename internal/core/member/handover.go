@@ -3,6 +3,7 @@ package member
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
@@ -31,18 +32,21 @@ type handover struct {
 func (m *Member) HandOver(now role.Moment, to role.Seat, knownIn uint64) (out []wire.Message) {
 	if m.handover == nil {
 		const headroom = 4 // times what the planned mail needs
-		rate := headroom * rules.Keepers * params.Handovers(true) * float64(m.seat.Sizes().PlannedMail) * m.seat.Rules.Rate()
+		rate := headroom * rules.Keepers * params.Handovers * float64(m.seat.Sizes().PlannedMail) * m.seat.Rules.Rate()
 		m.handover = &handover{sweptTo: now.Mono, passing: flow.NewBucket(rate, rules.MaxBatchReports)}
 	}
-	h := m.handover
+	h, first := m.handover, rules.Before(to.Rules.Roster.FromEpoch, rules.Hold-1)
 	if h.due.Len() == 0 && now.Connected && now.Mono >= h.sweptTo+params.Heartbeat/4 {
-		first := rules.Before(to.Rules.Roster.FromEpoch, rules.Hold-1)
-		m.sweep(now, first, params.Handovers(knownIn >= first))
+		m.sweep(now, first)
 	}
 	for h.due.Len() > 0 && h.passing.Tokens(now.Mono) > 0 {
 		next := h.due.Pop()
 		if batch, intact := m.Batches.Read(next.Period, next.ID); intact && now.Open(next.Epoch) {
 			reports, _ := evidence.Unpack(batch.Body) // These are the bytes that keep was given.
+			// At a slow tempo it sends less often what holders have had the time and the seat to send themselves.
+			if knownIn < first && now.Tempo > 1 && m.random.Float64()*float64(now.Tempo) > 1 {
+				reports = slices.DeleteFunc(reports, func(r evidence.Report) bool { _, stays := to.Rules.Layout.Place(r.Holder); return stays })
+			}
 			h.passing.Spend(now.Mono, float64(len(reports)))
 			out = append(out, m.copiesFor(to, next.Epoch, m.verified(hearsay{next.Epoch, reports}))...)
 		}
@@ -51,9 +55,9 @@ func (m *Member) HandOver(now role.Moment, to role.Seat, knownIn uint64) (out []
 }
 
 // sweep queues the batches, of the open epochs from one on, whose names the member has passed since it last did.
-func (m *Member) sweep(now role.Moment, firstEpoch uint64, handovers float64) {
+func (m *Member) sweep(now role.Moment, firstEpoch uint64) {
 	h, seats := m.handover, float64(len(m.seat.Router.Mates)+1)
-	lap := seats * float64(m.seat.EpochLength()) / handovers
+	lap := seats * float64(m.seat.EpochLength()) / params.Handovers
 	// The wall clock keeps the seats apart, whenever each has started.
 	here := float64(now.Wall.Sub(m.seat.Rules.Genesis.Start))/lap + float64(m.seat.Router.Place.Seat)/seats
 	passed := float64(now.Mono-h.sweptTo) / lap

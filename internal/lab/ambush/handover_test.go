@@ -708,3 +708,38 @@ func TestAnOldVersionsLinksRestAndStillGiveTallies(t *testing.T) {
 	}
 	w.wantHolder(1, item, 2, 0)
 }
+
+// A leaver has no seat under the next version, so it files nothing ahead, however early that version comes. A third of the peers are silent.
+func TestALeaversSavedReportsAreHandedOverThoughAThirdAreSilent(t *testing.T) {
+	const leaver, asker = 0, 4
+	w := newTown(t, 66, 20*time.Second)
+	w.change(w.Next(3, func(d *roster.Draft) {
+		rulestest.Must(0, d.Leave(leaver))
+		d.Sizes = w.Roster.Sizes
+		d.Sizes.Sample, d.Sizes.JurySize = 65, 65
+	}))
+	var items []evidence.Item
+	w.run(21*time.Second - w.elapsed)
+	w.during(12*time.Second, func() {
+		for range 5 {
+			items = append(items, w.item(evidence.Stamp))
+			w.deliver(items[len(items)-1], leaver)
+		}
+	})
+	w.await("the receipts", 6*time.Second, func() bool {
+		return !slices.ContainsFunc(items, func(item evidence.Item) bool { return !w.saved(item, leaver) })
+	})
+	w.kill(w.Roster.IDs()[45:]...)
+	w.run(45*time.Second - w.elapsed)
+	for i, item := range items {
+		if w.deliver(item, 1, 2, 3); i%10 == 0 {
+			w.run(step)
+		}
+	}
+	if !w.within(3*w.Genesis.Epoch, func() bool {
+		items = slices.DeleteFunc(items, func(item evidence.Item) bool { return w.flagged(item, asker) })
+		return len(items) == 0
+	}) {
+		t.Errorf("%d of 600 items with four holders are not listed", len(items))
+	}
+}
