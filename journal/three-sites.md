@@ -34,6 +34,9 @@ One machine has no distance, loss or tunnels, and its peers have under half as m
 **Eighth cluster: the same, and one machine for the checker.** In the seventh, a second roster change still overloaded the network, recounts held listings up after a cut, and the jury stalled under `peak`.
 Each has had a fix since, and the simulator showed only the second. Are they mended? Only if so, 70 machines: do 5,000 peers fit 560 cores?
 
+**Ninth cluster: 105 machines for 5,000 peers, 14 for 1,000, and the checker.** `siege` and `peak` now keep every promise at 1,000. Carriers, juries and heads have all changed since two hops last ran on real processes. Do 5,000 keep them too?
+By the last such run's load, 560 cores would be full, so we take 840. And with an old version's repairs sent lazily, does the second roster change still overload 1,000?
+
 ## Every run
 
 They are on 112 cores unless the row says otherwise, and faults are under `siege`. [The summaries](three-sites.jsonl) have the rest. No run broke `not_listed`, `saved`, `once` or `epoch`.
