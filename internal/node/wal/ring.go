@@ -109,10 +109,11 @@ func readRing(fs FS) (pieces []piece, damaged bool, err error) {
 		return nil, false, err
 	}
 	defer file.Close()
-	if err := errors.Join(file.Sync(), file.Evict()); err != nil { // As for a segment's file.
+	size, err := file.Size()
+	if err := errors.Join(err, file.Sync(), file.Evict()); err != nil { // As for a segment's file.
 		return nil, false, err
 	}
-	all := make([]byte, fs.RingBytes())
+	all := make([]byte, (min(size, MaxPendingBytes)+sectorBytes-1)/sectorBytes*sectorBytes)
 	if _, err := (salvage{file}).ReadAt(all, 0); err != nil && err != io.EOF {
 		return nil, false, err
 	}

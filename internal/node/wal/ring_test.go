@@ -145,3 +145,9 @@ func TestALaterRingIsRefused(t *testing.T) {
 		t.Errorf("err = %v", err)
 	}
 }
+
+// A liar of the lab keeps no ring, and may be given a folder that has one.
+func TestARingIsReadWhateverSizeTheNextWillHave(t *testing.T) {
+	fs, _, records := onlyInTheRing(t)
+	expect(t, ringless{fs}, records, false)
+}
