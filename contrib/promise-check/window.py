@@ -1,13 +1,15 @@
 """What docs/window.md promises: campaigns whose copies come epochs apart, the rules, their planted lies, and scenes."""
 
 from asyncio import gather, sleep
+from contextlib import AbstractAsyncContextManager
+from functools import cache
 from random import Random
 from types import SimpleNamespace as Row
 
 from clients import Clients, spawn
 from network import EPOCH_S, Network
 from plants import calm, plant
-from rules import Cases, History, both, current, rule
+from rules import SETTLE_S, Cases, History, both, current, rule
 from scenes import admit, medley, scene, third, third_of_each, without
 from wall import time
 
@@ -102,12 +104,64 @@ def ends(h: History) -> Cases:
             yield both(gone.isdisjoint(a.body["holders"]), lambda: f"node {a.node}'s tally of {a.item[:12]} in epoch {a.about} still has some of {sorted(gone)}")
 
 
+def was_current(h: History, node: int, since: float, until: float) -> bool:
+    return any(since <= a.asked and a.got <= until and current(a) for a in h.views[node])
+
+
+def had_its_chance(h: History, node: int, item: str, dated: int, by: float) -> bool:
+    """Was a report saved, or its relay long at work, before its epochs closed; and did that relay see a jury at work in the last of them, on this disk?"""
+    closed = h.end_of(dated + 2)
+    receipt = h.saved[item].get((node, dated))
+    saved = receipt and receipt.at <= closed or node not in h.out(closed - SETTLE_S, closed) and not h.excused(closed - SETTLE_S, closed)
+    return bool(saved) and was_current(h, node, closed - EPOCH_S / 2, closed) and node not in h.lost(h.end_of(dated - 1), by)
+
+
+@cache
+def fresh_in(h: History, node: int, item: str, first: int, dated: int) -> set[int]:
+    """The epochs in which a report, first dated in one, is fresh or may have been renewed. A relay looks as its epochs close, and on coming back with them in its log."""
+    closed, epochs = h.end_of(dated + 2), {dated, dated + 1}
+    stops = [o for o in h.outages if node in o.nodes and o.ended > closed and o.kind in ("kill", "pause")]
+    looks = [o.ended for o in stops if node in h.lost(o.began, o.ended) or not was_current(h, node, h.end_of(dated + 4) + 1, o.began)]
+    if not any(o.began + 1 < closed for o in stops):
+        looks.append(closed + 0.001)
+    for at in (at for at in looks if at < h.record.end and not had_its_chance(h, node, item, dated, at)):
+        for renewed in range(h.epoch(at), min(h.epoch(at + SETTLE_S / 2), first + h.window - 1) + 1):
+            epochs |= fresh_in(h, node, item, first, renewed)
+    return epochs
+
+
+@cache
+def listable_in(h: History, item: str) -> set[int]:
+    last = h.epoch(h.record.end)
+    return {e for d in h.deliveries[item] for dated in range(d.first, min(d.last, last) + 1) for e in fresh_in(h, d.node, item, dated, dated)}
+
+
 @rule
 def lapses(h: History) -> Cases:
-    """window-5. Only a further copy lists an item again: each entry is counted in the epoch of a delivery, or in the next."""
+    """window-5, window-10. Each entry is counted in the epoch of a delivery, or of a renewal that a fault called for, or in the next."""
     for scheme, item, _, epoch in h.entries:
         if h.window > 1 and scheme == h.record.scheme and not h.claimers(item):
-            yield both(any(d.first <= epoch <= d.last + 1 for d in h.deliveries[item]), lambda: f"{item[:12]} was listed in epoch {epoch} with no new copy")
+            yield both(epoch in listable_in(h, item), lambda: f"{item[:12]} was listed in epoch {epoch} with no new copy, and none that was late")
+
+
+def late_duties(h: History) -> list[tuple[str, float, int]]:
+    """Each (item, time, H) at which relays came back, with reports that an item needs and whose epochs had closed."""
+    duties = []
+    for o in (o for o in h.outages if h.window > 1 and o.ended + 2 * EPOCH_S <= h.record.end and not h.out(o.ended + 1, o.ended + 2 * EPOCH_S)):
+        for item in set().union(*{a.asking for a in h.answers["view"] if a.asked > o.ended + 2 * EPOCH_S}):
+            counting = [d for d in h.deliveries[item] if d.accepted and d.got < o.ended and d.first + h.window > h.epoch(o.ended + 2 * EPOCH_S)]
+            holders = {d.node for d in counting if d.asked > o.done and d.node not in h.lost(d.asked, o.ended)} & h.honest
+            if len(holders - o.nodes) < h.record.threshold <= len(holders) and max(d.last for d in counting) + 2 < h.epoch(o.ended):
+                duties.append((item, o.ended, len(holders)))
+    return duties
+
+
+@rule
+def renews(h: History) -> Cases:
+    """window-9. Mail that relays took early in a long cut is listed within two epochs of its end."""
+    for item, at, holders in late_duties(h):
+        best = h.best_count(item, at)
+        yield both(best >= 0.75 * holders, lambda: f"{item[:12]} had {holders} holders, of whom some were back {h.when(at)}; 95% reached a count of {best}")
 
 
 @plant("slow")
@@ -130,10 +184,19 @@ def count_for_too_long(h: History) -> None:
 
 
 @plant("lapses")
-def list_again(h: History) -> None:
-    a = next(calm(h, "view"))
-    item = next(item for item, rows in h.deliveries.items() if rows and max(d.last for d in rows) + 1 < a.epoch and not h.claimers(item))
-    a.entries[item] = h.record.threshold, a.epoch
+def renew_for_no_reason(h: History) -> None:
+    """One of the item's relays was out while it was fresh, but back in time."""
+    a, item, epoch = next(
+        (a, item, epoch) for item, rows in h.deliveries.items() if not h.claimers(item) and any(d.node in h.out(d.got, h.end_of(d.first + 1)) for d in rows)
+        and (epoch := max(d.last for d in rows) + 3) > max(listable_in(h, item)) for a in calm(h, "view"))
+    a.entries[item] = h.record.threshold, epoch
+
+
+@plant("renews")
+def list_no_late_mail(h: History) -> None:
+    item = next(item for item, at, _ in late_duties(h) if h.best_count(item, at))
+    for a in h.answers["view"]:
+        a.entries.pop(item, None)
 
 
 async def replace_disks(net: Network, waves: list[list[int]], restore: bool = False) -> None:
@@ -203,3 +266,24 @@ async def slow_anyhow(net: Network, c: Clients, dice: Random) -> None:
         await net.until(first + 5, 5)
     await sleep(EPOCH_S)
     await medley(net, c, dice, 3, 3, 30)
+
+
+@scene(18, "claim", committee_size=6, window_s=12 * EPOCH_S)
+async def late_mail(net: Network, c: Clients, dice: Random) -> None:
+    """Three relays are cut off, and take five minutes' mail and then campaigns that need them. For six epochs one stays so, one is down and one is paused."""
+    async def stay(fault: AbstractAsyncContextManager[None]) -> None:
+        async with fault:
+            await sleep(6 * EPOCH_S)
+
+    c.begin()
+    await sleep(EPOCH_S)
+    relays, items = dice.sample(net.honest, 3), [c.item(dice) for _ in range(18)]
+    async with net.cut(relays):
+        for _ in range(7):
+            await gather(sleep(1), *(c.load(n, [dice.randbytes(20).hex() for _ in range(600)]) for n in relays))
+        for relay, item in zip(6 * relays, items):
+            await gather(*(c.deliver(n, item) for n in [relay, *dice.sample(without(net.honest, relays), net.record.threshold - 1)]))
+        await gather(stay(net.killed(relays[:1])), stay(net.paused(relays[1:2])))
+        for item in items:
+            c.track(item)
+    await sleep(EPOCH_S)
