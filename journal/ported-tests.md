@@ -82,15 +82,22 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `ambush.TestAFalseCertificateAmongTrueOnesListsNothingAndHidesNothing` | a false certificate at a slow peer | A new file of the same name replaced it by mistake. It is back, unchanged | read: yes |
 | `wire.FuzzFrame`, `route.TestWhenFramesLeave` | a frame has one encoding; lazy messages cause no frame | A header may now be short, so a frame has several. A whole message still has one, and both forms must read alike. Every frame now ends in a heartbeat | read: yes; nothing signs or hashes a frame |
 | the transcripts of `juror`, `prover` and `reporter` | what each role sends, and when | A proof that goes again is offered; a report slides through all dead fallbacks at once; a juror's fetches from mates are shown only in `hedge.txt` | read: yes, but that the other transcripts would no longer show a needless fetch from a mate |
-| `wal`'s tests that tear or damage a file, and `e2e.TestRecoveryFromABadDisk` | a tear is cut off, and damage is reported | The ring would now undo the harm, so their disks have none, and all records are in the files. So it is in `node.TestAFailedReadLosesNothingInSilence`. The harm and the checks are the same. `ring_test.go` tears and damages the ring | |
-| `wal.TestWhatReplayShowsAfterAFailedSyncIsDurable` | as named | It runs as before without a ring, and again with one | |
-| `e2e.TestOldEpochsAreDropped` | no file of an old epoch stays | It leaves out the ring. **Weaker:** that can hold a dropped epoch's bytes until it comes round to them | |
-| `reporter`'s transcript `failed-home.txt` | after three timeouts, a home's next report asked a fallback at once | Lateness set that off, so a home now counts as failed only once a fallback has given a receipt in its place. The same steps show a plain first try, and further steps the new rule. `TestHoldersMeetAtOneFallback` and the other scenes of failed homes are unchanged | |
-| `member.TestALedgerAgreesWithAMap` | a member's terms are a set, with the right sum | The same steps, on the lists that replaced the table | |
-| `prover`'s transcripts `congested`, `congested-joined`, `joined`, `quiet` and `unheard` | which recounts give way; that loud holders keep no count down; that a rotten proof is not sent | A pressed member now offers its recounts, the juror chooses among loud holders, and a new jury is offered what it was sent. The same cases show that, with requests added | |
-| `thrift.TestAMachineIsCrowdedWhileTicksWakeLate` | late ticks make a machine crowded, and one pause does not | `flow.TestTheTempoFollowsTheWaitForACore`, as the core now measures that | |
-| `peer.TestACrowdedPeerDozesAndSyncsItsMailWithinTheGap` | longer ticks, and two or three syncs in two gaps | The same limits, with ticks that are really late in place of a flag. Fewer ticks fit the two gaps | |
-| `flow.TestProgressIsSlowOnlyWhileAPeerIsPressed` | progress is four times slower for 10.5 s after a strain, and then not at all | Four times slower for the first 5 s, and not at all from 15 s on. **Weaker** between those, where the tempo now eases off | |
-| `sim.TestSlowCoresGoOnListingAtFiveTimesTheirCapacity`, `TestFullMachinesRecoverFromACut` | L130 | Their marks are off. Limits, seeds and prices are the same, but a simulated call now checks its stamps together and in turns, as the API does | |
+| `wal`'s tests that tear or damage a file, and `e2e.TestRecoveryFromABadDisk` | a tear is cut off, and damage is reported | The ring would now undo the harm, so their disks have none, and all records are in the files. So it is in `node.TestAFailedReadLosesNothingInSilence`. The harm and the checks are the same. `ring_test.go` tears and damages the ring | read: yes for the files. No test on real processes in `e2e` harms a ring; the outside check's `damaged_logs` does |
+| `wal.TestWhatReplayShowsAfterAFailedSyncIsDurable` | as named | It runs as before without a ring, and again with one | read: yes |
+| `e2e.TestOldEpochsAreDropped` | no file of an old epoch stays | It leaves out the ring. **Weaker:** that can hold a dropped epoch's bytes until it comes round to them | read: **weaker,** as it says, by 1 MiB |
+| `reporter`'s transcript `failed-home.txt` | after three timeouts, a home's next report asked a fallback at once | Lateness set that off, so a home now counts as failed only once a fallback has given a receipt in its place. The same steps show a plain first try, and further steps the new rule. `TestHoldersMeetAtOneFallback` and the other scenes of failed homes are unchanged | read: yes, for a rule that is slower by one retry. It no longer shows that a home's receipt clears its name, which is **weaker** |
+| `member.TestALedgerAgreesWithAMap` | a member's terms are a set, with the right sum | The same steps, on the lists that replaced the table | read: yes, but that it no longer shows a home's and a twin's terms to be in one sum |
+| `prover`'s transcripts `congested`, `congested-joined`, `joined`, `quiet` and `unheard` | which recounts give way; that loud holders keep no count down; that a rotten proof is not sent | A pressed member now offers its recounts, the juror chooses among loud holders, and a new jury is offered what it was sent. The same cases show that, with requests added | read: yes, for the new rules. In `joined` the test now chooses the quiet holders; that a juror does is left to `ambush` |
+| `thrift.TestAMachineIsCrowdedWhileTicksWakeLate` | late ticks make a machine crowded, and one pause does not | `flow.TestTheTempoFollowsTheWaitForACore`, as the core now measures that | read: yes, at lower limits. Nothing is asked of the span between them, as there is none now |
+| `peer.TestACrowdedPeerDozesAndSyncsItsMailWithinTheGap` | longer ticks, and two or three syncs in two gaps | The same limits, with ticks that are really late in place of a flag. Fewer ticks fit the two gaps | read: yes |
+| `flow.TestProgressIsSlowOnlyWhileAPeerIsPressed` | progress is four times slower for 10.5 s after a strain, and then not at all | Four times slower for the first 5 s, and not at all from 15 s on. **Weaker** between those, where the tempo now eases off | read: **weaker,** as it says |
+| `sim.TestSlowCoresGoOnListingAtFiveTimesTheirCapacity`, `TestFullMachinesRecoverFromACut` | L130 | Their marks are off. Limits, seeds and prices are the same, but a simulated call now checks its stamps together and in turns, as the API does | read: the tests are the same, and the model is truer but **easier:** see its own row |
 | `juror`'s transcripts `proposer`, `standby` and `lead`; `ambush.TestLiarsMakeAJuryFallShortOnlyAFewTimesInAnEpoch` | a listing was proposed again after 2 s; a late rank waited for links to a majority; a pulse went alone; at most `MaxNarrowings` slow items | The same steps show it proposed again once its ballot has ended, which is 5 s; the proposal sent as links come up; and the pulse carried by a listing. The scene's limit is still 3, now written out | |
-| `ambush.TestLiarsWhoSayThatEverySumDiffersPutOffNoProbeAfterAReceipt` | a stand-in for endless strays also took turns at the holder's budget | Strays no longer use that budget, so the stand-in has gone. The limits and the rest are the same. `member.TestAFloodOfStraysLeavesAHolderItsShareOfTheFullRate` has the strays | |
+| `ambush.TestLiarsWhoSayThatEverySumDiffersPutOffNoProbeAfterAReceipt` | a stand-in for endless strays also took turns at the holder's budget | Strays no longer use that budget, so the stand-in has gone. The limits and the rest are the same. `member.TestAFloodOfStraysLeavesAHolderItsShareOfTheFullRate` has the strays | read: yes |
+| `route.TestNothingWaitsAtAQuietPeerOrOnAHoldersOwnPath` | as named | A busy holder's own path now waits for its slot, and `TestAHoldersOwnPathSharesTheFrameOfItsMatesReports` says so. The quiet peer is tried on every path | read: **weaker,** by the half whose rule has gone |
+| `juror`'s transcripts `lead`, `proposer`, `standby` and `stuck` | when a juror proposes and votes | Entries carry the pulse; a first listing is proposed again only once its ballot has ended; a late rank asks as its links come up | read: yes, for the new rules; `stuck` is stricter |
+| `store.TestASyncCoversOnlyWhatCameBeforeIt`, `flow.TestTheSlowdownKeepsTicksShortAndComesBack`, `ambush.TestLiarsMakeAJuryFallShortOnlyAFewTimesInAnEpoch`, `juror.TestABusyJurorTellsFewMatesInATickAndManyOfEachProof` | as named | The gap counts from a sync's end; the second has moved; the others have the values of constants that have gone | read: yes |
+| `e2e/mail`, `e2e/browser` | the mail programs and the pages | Most now have a window of an hour. Those that need a listing to lapse have none, as before | read: yes |
+| the simulator's model | | A link to a slow or paused node lasts 15 s, a tick follows the tempo, and a call checks its stamps together. No price has changed | read: each is as the node now does. The last makes every test that is short of CPU **easier,** though the node had always done so |
+| the lab's liars on real processes | attacks at full strength | Up to 48 share [a host](hosted-liars.md) | read: yes for the protocol, where no attack has changed. They now withhold rosters and past listings. They take a fifth less CPU, so a full machine is **easier** on the honest |
+| the promise check's `lapses` | only a new copy lists an item again | So may a renewal, in its own two epochs, but only if its relay was out or saw no jury at work as the report's epochs closed, or has lost its disk. The planted lie is a renewal by a relay that was out, but back in time | |
