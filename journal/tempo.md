@@ -30,7 +30,7 @@ Linux favours a process that has slept, so the median tick is at most 4 ms late 
 | Longer ticks alone | five times 680; the cut 12 |
 | The pace is capped from a strain of 0.9, not 0.4; last epoch's mail need not wait for room | the cut 28 → 9. Long ticks alone make a strain of 0.4, and the cap held back only the largest relay |
 | Half as many turns, and no syncs for seals | the cut 15 → 4 |
-| Budgets shrink by a tick's lateness, and not by its length | the cut 1 → 0 |
+| Mail that comes between ticks may take 150 ms before budgets shrink | the cut 1 → 0 |
 | A starved peer that is stale or has a backlog takes 32 reports between ticks | five times 987 → 1,606; at twenty times 33 → 1,157 |
 | Short heads and ballots have 8 kB of room in a full window | twenty times on thin lines: 1.1 to 1.8% stale → under 0.3%. It was the third size tried on those seeds. Two fresh ones had 0.4 and 1.0% |
 | On full lines turns keep their length, and shares stop only while mail is held back | the slowest listing after that surge, on those two seeds: 7.3 and 9.5 s. Now 3.9 to 4.5 s on four, two of them fresh. The p99 after a split: 4.9 → 7.2 s |
@@ -66,6 +66,7 @@ After the last, the backlog kept four cores full for two more epochs. **So full 
 | Long ticks when lines are full | They save no bytes, and a head takes a dozen of them: 2.5% stale, for 1.7% |
 | Late ticks in place of the list's age, as a sign | 27% stale in `TestAFullMachineStaysCurrent`. Half the limit on lateness did not mend it, and left five times at 1,183 |
 | Four times the roles' budgets in a long tick | Slow peers under a flood were stale again and again, we think because one tick counted as a pause |
+| Those 150 ms for every crowded peer | Slow peers under a flood had ticks of 600 ms, and broke promise 1 |
 | Ticks go first only once they are overdue, after 64 reports | Eight calls had begun their turns by then: the 987 above |
 | One call at a time in the simulator (`141e52a5`) | That held up any starved relay. Its stamps came two epochs late, and up to 24 items were lost on another seed |
 | No spares at the slowest tempo | the cut 0 → 11, and more bytes |

@@ -47,7 +47,7 @@ func (p *plant) turn(s flow.Signs) {
 func (p *plant) pass(s flow.Signs) {
 	for range params.PaceEvery / params.Tick {
 		p.now += params.Tick
-		p.Tick(p.now)
+		p.Tick(p.now, false)
 	}
 	p.Metronome.Set(0, s.Strain > 1 || s.Starved, p.Holds(s.Few))
 	s.Pressed = p.Pressed()

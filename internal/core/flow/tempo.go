@@ -35,8 +35,8 @@ type Metronome struct {
 	tickedAt, asked time.Duration
 }
 
-// Tick notes that a tick begins.
-func (m *Metronome) Tick(now time.Duration) {
+// Tick notes that a tick begins, and whether much mail has come since the last.
+func (m *Metronome) Tick(now time.Duration, tookMail bool) {
 	gap, length := now-m.tickedAt, max(params.Tick, m.asked)
 	m.tickedAt, m.Lost = now, m.Lost+gap-time.Duration(float64(gap)/m.stretch())
 	late := min(max(0, gap-length), 4*(m.Late+params.LateStep)) // One pause shows nothing.
@@ -44,7 +44,10 @@ func (m *Metronome) Tick(now time.Duration) {
 
 	// Heartbeats stay on time, and a flood waits in the fair queues.
 	const quickest = 2 // On a crowded machine gaps vary much, and the long ones alone must not set it.
-	long := params.LongTick + length - params.Tick
+	long := params.LongTick
+	if tookMail { // That had its part of the gap, and would otherwise get all that the budget gives up.
+		long += length - params.Tick
+	}
 	if gap > long {
 		m.room = m.Work // What took too long may have been far less than a full budget.
 	}

@@ -13,7 +13,7 @@ func TestTheSlowdownKeepsTicksShortAndComesBack(t *testing.T) {
 	var s flow.Metronome
 	var now time.Duration
 	tick := func(fullBudgetTakes time.Duration) (slowdown float64, took time.Duration) {
-		s.Tick(now)
+		s.Tick(now, false)
 		slowdown = s.Slowdown()
 		took = fullBudgetTakes * s.Work / params.TickWork
 		s.Spend(s.Work)
@@ -43,7 +43,7 @@ type crowd struct {
 func (c *crowd) run(length, wait time.Duration, heard flow.TempoWord) {
 	for end := c.now + length; c.now < end; {
 		c.now += c.Next(false) + wait
-		if c.Tick(c.now); c.now >= c.turnEnds {
+		if c.Tick(c.now, false); c.now >= c.turnEnds {
 			c.turnEnds = c.now + params.PaceEvery
 			c.Set(heard, false, false)
 		}
