@@ -16,9 +16,9 @@ type reading struct {
 	mark store.Mark
 }
 
-// closed says whether an epoch has, and is not merely one that a wrong clock has shown.
+// closed says whether an epoch that still counts has, and is not merely one that a wrong clock has shown.
 func (k *Keeper) closed(now role.Moment, epoch uint64) bool {
-	return !now.Open(epoch) && epoch <= k.store.oldest+keptEpochs
+	return !now.Open(epoch) && epoch >= k.firstKept() && epoch <= k.store.oldest+keptEpochs
 }
 
 // FirstUnread returns the first closed epoch whose file may have the only copy of a late report, if there is one.
@@ -34,6 +34,9 @@ func (k *Keeper) FirstUnread(now role.Moment) (epoch uint64, found bool) {
 // takeLate keeps the peer's own reports whose epochs have closed without a receipt, or with no jury at work.
 // Their committees take them, however long a cut lasts. Each is renewed as often as that happens, but no more are than a node takes mail.
 func (k *Keeper) takeLate(now role.Moment) {
+	if now.Epoch > k.store.oldest+2*keptEpochs { // No update bears the clock out, and by a fast one no report is worth renewing.
+		return
+	}
 	room := now.Budget(params.TickReports) / 8
 	renews := float64(k.holder.Held(now.Epoch)) < params.MailPerSecond*k.seat.EpochLength().Seconds()
 	for epoch := range k.holder.Epochs {
