@@ -3,7 +3,6 @@ package member
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
@@ -28,8 +27,8 @@ type handover struct {
 	passing flow.Bucket
 }
 
-// HandOver returns the Copies that are due to the committees of a later version, under which the peer has had a seat since some epoch.
-func (m *Member) HandOver(now role.Moment, to role.Seat, knownIn uint64) (out []wire.Message) {
+// HandOver returns the Copies that are due to the committees of a later version, under which the peer has a seat.
+func (m *Member) HandOver(now role.Moment, to role.Seat) (out []wire.Message) {
 	if m.handover == nil {
 		const headroom = 4 // times what the planned mail needs
 		rate := headroom * rules.Keepers * params.Handovers * float64(m.seat.Sizes().PlannedMail) * m.seat.Rules.Rate()
@@ -43,10 +42,6 @@ func (m *Member) HandOver(now role.Moment, to role.Seat, knownIn uint64) (out []
 		next := h.due.Pop()
 		if batch, intact := m.Batches.Read(next.Period, next.ID); intact && now.Open(next.Epoch) {
 			reports, _ := evidence.Unpack(batch.Body) // These are the bytes that keep was given.
-			// At a slow tempo it sends less often what holders have had the time and the seat to send themselves.
-			if knownIn < first && now.Tempo > 1 && m.random.Float64()*float64(now.Tempo) > 1 {
-				reports = slices.DeleteFunc(reports, func(r evidence.Report) bool { _, stays := to.Rules.Layout.Place(r.Holder); return stays })
-			}
 			h.passing.Spend(now.Mono, float64(len(reports)))
 			out = append(out, m.copiesFor(to, next.Epoch, m.verified(hearsay{next.Epoch, reports}))...)
 		}
