@@ -35,7 +35,7 @@ Linux favours a process that has slept, so the median tick is at most 4 ms late 
 | Short heads and ballots have 8 kB of room in a full window | twenty times on thin lines: 1.1 to 1.8% stale → under 0.3%. It was the third size tried on those seeds. Two fresh ones had 0.4 and 1.0% |
 | On full lines turns keep their length, and shares stop only while mail is held back | the slowest listing after that surge, on those two seeds: 7.3 and 9.5 s. Now 3.9 to 4.5 s on four, two of them fresh. The p99 after a split: 4.9 → 7.2 s |
 
-On the last code, five times passed two fresh seeds. The cut passed one of them, and **had one late item of 1,163 on the other**. With machines a quarter slower it has 62, so L130 stays open for those.
+One change before the last, five times passed two fresh seeds. The cut passed one of them, and **had one late item of 1,163 on the other**. With machines a quarter slower it has 62, so L130 stays open for those.
 
 **Making mail wait has a price.** At five times, intake alone took three fifths of the cores, for reports that would not be sent. Now the relay's calls wait, and get 429 after 30 s.
 The simulator charges about 78 µs for an observation, where one profile of real processes shows 42. We left that price.
@@ -70,6 +70,8 @@ After the last, the backlog kept four cores full for two more epochs. **So full 
 | Ticks go first only once they are overdue, after 64 reports | Eight calls had begun their turns by then: the 987 above |
 | One call at a time in the simulator (`141e52a5`) | That held up any starved relay. Its stamps came two epochs late, and up to 24 items were lost on another seed |
 | No spares at the slowest tempo | the cut 0 → 11, and more bytes |
+
+`TestFullLinesKeepPromiseOneThroughARestart` has little margin: one count of 4,192 was late in two of three versions of the code. We suspect that the tempo, which stays over 2 for 14 s after a strain, delays recounts.
 
 P22 and P12 are not mended. A peer with a hundredth of a core is too few to slow the others, and P12's burst needs more signatures than its machines can check.
 
