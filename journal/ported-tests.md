@@ -101,3 +101,4 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | the simulator's model | | A link to a slow or paused node lasts 15 s, a tick follows the tempo, and a call checks its stamps together. No price has changed | read: each is as the node now does. The last makes every test that is short of CPU **easier,** though the node had always done so |
 | the lab's liars on real processes | attacks at full strength | Up to 48 share [a host](hosted-liars.md) | read: yes for the protocol, where no attack has changed. They now withhold rosters and past listings. They take a fifth less CPU, so a full machine is **easier** on the honest |
 | the promise check's `lapses` | only a new copy lists an item again | So may a renewal, in its own two epochs, but only if its relay was out or saw no jury at work as the report's epochs closed, or has lost its disk. The planted lie is a renewal by a relay that was out, but back in time | |
+| `ambush.TestATwinRecountsOnlyWhatItsHomeHasNot` | a twin spares the jury while its home proves, and recounts when it stops | The same scene and deadline. It now counts the twin's offers too, as its members may serve only themselves before the count is listed. `TestATwinsRecountReachesJurorsWhoKeepNoneOfItsReports` requires the proof itself to travel | |

@@ -49,7 +49,11 @@ func TestATwinRecountsOnlyWhatItsHomeHasNot(t *testing.T) {
 			w := newTown(t, 34, 20*time.Second)
 			item := w.item(evidence.Stamp)
 			home, byTwin := w.Layout.Members(w.Assign(item).Home), 0
+			offered := 0 // Its members are jurors too, and what they send themselves is not seen here.
 			w.Tap(func(_, _ roster.ID, m wire.Message) bool {
+				if scene.ProofOffers.Has(m) && !slices.Contains(home, m.Origin) && rulestest.Must(w.ReadOffer(m)).Count > 4 {
+					offered++
+				}
 				if !scene.Recounts.Has(m) || !m.Routed {
 					return homeProves || !scene.Recounts.Has(m) || byTwin > 0
 				}
@@ -64,8 +68,8 @@ func TestATwinRecountsOnlyWhatItsHomeHasNot(t *testing.T) {
 				w.run(time.Second)
 			}
 			w.await("the whole count", w.Genesis.Epoch, func() bool { return w.allCount(item, 20) })
-			if (byTwin == 0) != homeProves {
-				t.Errorf("the twin sent %d recounts", byTwin)
+			if (byTwin+offered == 0) != homeProves {
+				t.Errorf("the twin sent %d recounts, and offered %d", byTwin, offered)
 			}
 		})
 	}
@@ -150,4 +154,17 @@ func TestLateJuriesAreNotEachSentTheBacklogOfRecounts(t *testing.T) {
 	if t.Logf("the mean juror was sent %d recounts in the second epoch, and %d in the third", idle, last); idle > campaigns/4 || last > campaigns*5/4 {
 		t.Errorf("there are only %d campaigns, and none was counted in the second", campaigns)
 	}
+}
+
+// The home sends no recount and gives no vote. So the count needs jurors who can have its proof only from the twin.
+func TestATwinsRecountReachesJurorsWhoKeepNoneOfItsReports(t *testing.T) {
+	w := newTown(t, 34, 20*time.Second)
+	item := w.item(evidence.Stamp)
+	w.Drop(scene.Recounts|scene.ProofOffers|scene.Votes, scene.From(w.Layout.Members(w.Assign(item).Home)...))
+	w.Watch(scene.Recounts, scene.Not(scene.To(w.firstCommittees(item, 2)...)))
+	for _, holder := range w.Roster.IDs()[:20] {
+		w.deliver(item, holder)
+		w.run(time.Second)
+	}
+	w.await("the whole count", w.Genesis.Epoch, func() bool { return w.allCount(item, 20) })
 }
