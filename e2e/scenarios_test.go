@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"runtime"
 	"strings"
 	"testing"
@@ -50,7 +51,7 @@ func TestScenarios(t *testing.T) {
 			if played.Nodes != nodes || played.Audits == 0 {
 				t.Errorf("the summary has %d of %d nodes, and %d audits", played.Nodes, nodes, played.Audits)
 			}
-			if again := summary(t, run(t, tallylab, nil, "check", filepath.Join(out, "history"))); again != played {
+			if again := summary(t, run(t, tallylab, nil, "check", filepath.Join(out, "history"))); !reflect.DeepEqual(again, played) {
 				t.Errorf("the saved history gives\n%+v\nbut the run gave\n%+v", again, played)
 			}
 		})
