@@ -83,7 +83,7 @@ func (ls *Links) Hear(now time.Duration, from roster.ID, m wire.Message) error {
 			l.trips[0] = trip
 		}
 		l.heardUntil, l.trips[1] = max(l.heardUntil, ours+params.Silence), trip
-		if l.window.waiting.Len() > 0 {
+		if w := &l.window; w.waiting.Len() > 0 && w.flying < w.size {
 			ls.due[l.place] = never
 		}
 	}

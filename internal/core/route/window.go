@@ -19,6 +19,8 @@ import (
 type window struct {
 	// flying is the bytes that are on their way. Those that no heartbeat has followed yet are unmarked, and the rest are in flights.
 	size, flying, unmarked int
+	// asked is how many of those flights want an echo.
+	asked int
 	// fullUntil is set when an echo is slow, or a message has waited as long for room.
 	fullUntil time.Duration
 	// queued is how long the last message waited for room.
@@ -128,13 +130,18 @@ func (w *window) release(now, slow time.Duration, send func(wire.Message)) {
 }
 
 // wantsEcho says whether a frame should go at once, and be echoed at once, so that the window does not close.
-func (w *window) wantsEcho() bool { return w.unmarked > 0 && w.flying >= w.size/4 }
+// A narrowed window asks once in a round trip, or slow echoes would make more frames, and those slower echoes.
+func (w *window) wantsEcho() bool {
+	return w.unmarked > 0 && w.flying >= w.size/4 && (w.asked == 0 || w.size >= firstWindow)
+}
 
 // mark notes that a heartbeat is leaving, and says whether it wants an echo.
 func (w *window) mark(reading uint64) (urgent bool) {
 	if urgent = w.wantsEcho(); w.unmarked > 0 {
 		w.flights.Push(flight{reading, w.unmarked, urgent})
-		w.unmarked = 0
+		if w.unmarked = 0; urgent {
+			w.asked++
+		}
 	}
 	return urgent
 }
@@ -147,6 +154,7 @@ func (w *window) echoed(reading uint64, trip, slow time.Duration) (waited time.D
 		f := w.flights.Pop()
 		// If a later heartbeat was echoed instead, it caught up with this one in a queue.
 		if arrived += f.bytes; f.urgent {
+			w.asked--
 			waited = max(waited, trip+time.Duration(reading-f.reading)*time.Millisecond)
 		}
 	}

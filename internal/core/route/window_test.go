@@ -1,6 +1,7 @@
 package route_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"testing"
@@ -168,5 +169,32 @@ func TestWhatHasWaitedForRoomWaitsForNoSlot(t *testing.T) {
 	p.carry(params.Tick, 1)
 	if got := p.carry(params.Tick, 0); !slices.Equal(got, []wire.Kind{wire.Reports}) {
 		t.Errorf("once there was room it sent %v", got)
+	}
+}
+
+// Both ends have a message for the next frame in every tick, and frames take half a second each way.
+func TestSlowEchoesMakeFewFrames(t *testing.T) {
+	const seconds, onTheWay = 60, 10
+	ends, sent := [2]*route.Links{route.NewLinks(), route.NewLinks()}, 0
+	var wires [2][onTheWay][]byte
+	ends[0].Up(1)
+	ends[1].Up(0)
+	for tick := range int(seconds * time.Second / params.Tick) {
+		now := clock.Time{Mono: time.Duration(tick) * params.Tick}
+		arrived := [2][]byte{wires[1][tick%onTheWay], wires[0][tick%onTheWay]}
+		for i, ls := range ends {
+			other := roster.ID(1 - i)
+			_ = wire.Each(arrived[i], func(m wire.Message) {
+				if m.Kind == wire.Heartbeat {
+					_ = ls.Hear(now.Mono, other, m)
+				}
+			})
+			ls.Send(other, wire.Message{Kind: wire.Copies, Body: make([]byte, 300), Lazy: true})
+			wires[i][tick%onTheWay] = nil
+			ls.Flush(now, wire.Period{}, func(_ roster.ID, frame []byte) { wires[i][tick%onTheWay], sent = bytes.Clone(frame), sent+1 })
+		}
+	}
+	if perSecond := float64(sent) / 2 / seconds; perSecond > 5 {
+		t.Errorf("each end sent %.1f frames a second, and one dropped %d messages", perSecond, ends[0].Queue().Dropped)
 	}
 }
