@@ -62,3 +62,6 @@ Sixty idle nodes on two cores, of which twenty were stopped for 5 s. Three runs 
 
 Heals are as quick. After cuts of 1.6, 2.8, 3.3, 4.1 and 10.3 s, the slowest node took 1.8, 1.0, 0.8, 0.6 and 1.3 s.
 A handshake itself is no cheaper: TLS 1.3 in Go exchanges keys anew even when it resumes.
+
+**Send windows fed the same loop,** which only a cluster showed: as round trips rose, a peer's frames went from 150 a second to 370. A closed window answered each frame with another, and a narrow one asked for an echo with each message.
+Two ends that are a second apart now send 4.3 frames a second each, and not 19.8. Such a link still carries only 4 kB in a round trip, and drops the rest.
