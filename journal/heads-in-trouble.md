@@ -37,3 +37,4 @@ The seed still fails, by [N85](bugs/a-power-cut-leaves-nodes-in-doubt.md). By ou
 | A fresh head ends gaps | A lying proposer can leave 8 s out, where neighbours' announcements leave 3 |
 
 **Open.** A node whose syncs take over 3 s still says `stale`, though it now goes on voting until 6 s.
+At a roster change with wrong clocks, about half of the peers doubt for a second or two, until a closing head and then a firm one have come (`TestARosterChangeMakesNoBurstOfWork`). Needless bare heads follow there too. We did not trace either.
