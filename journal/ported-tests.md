@@ -102,3 +102,4 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | the lab's liars on real processes | attacks at full strength | Up to 48 share [a host](hosted-liars.md) | read: yes for the protocol, where no attack has changed. They now withhold rosters and past listings. They take a fifth less CPU, so a full machine is **easier** on the honest |
 | the promise check's `lapses` | only a new copy lists an item again | So may a renewal, in its own two epochs, but only if its relay was out or saw no jury at work as the report's epochs closed, or has lost its disk. The planted lie is a renewal by a relay that was out, but back in time | |
 | `ambush.TestATwinRecountsOnlyWhatItsHomeHasNot` | a twin spares the jury while its home proves, and recounts when it stops | The same scene and deadline. It now counts the twin's offers too, as its members may serve only themselves before the count is listed. `TestATwinsRecountReachesJurorsWhoKeepNoneOfItsReports` requires the proof itself to travel | |
+| the planted bug "a reporter trusts its signers' disks" | caught by `sim.TestAReportOutlivesItsSignersDisks` | That was by luck of timing, which `b9657f58` ended though it changed only jurors. `ambush.TestASavedReportOutlivesItsOnlyHonestSignersDisk` now stages the case, and catches the same bug. The simulation is unchanged | |

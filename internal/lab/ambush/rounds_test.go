@@ -106,3 +106,22 @@ func TestHoldersDoNotRefillAMemberWhoseMatesAreDoingSo(t *testing.T) {
 		t.Errorf("it was sent %d copies", copies.Count)
 	}
 }
+
+// Liars are one short of a majority of the home. The member on the holder's own path makes it up, and loses its disk before any other honest one has its batch.
+func TestASavedReportOutlivesItsOnlyHonestSignersDisk(t *testing.T) {
+	w := newTown(t, 36, 20*time.Second)
+	item, home, holder := w.claimAt(0), w.Layout.Members(0), w.Layout.At(1, 0)
+	signer, liars, rest := home[0], home[1:w.Layout.Majority(0)], home[w.Layout.Majority(0):]
+	others := w.others(4, home, []roster.ID{holder})
+	unheard := w.Drop(scene.Shares|scene.Batches, scene.To(rest...), scene.Naming(item))
+	w.pause(true, rest...)
+	w.save(item, holder)
+	w.wipe(append([]roster.ID{signer}, liars...)...) // So the liars deny it too.
+	w.bury(item, liars)
+	w.pause(false, rest...)
+	unheard.Lift()
+	w.run(8 * time.Second)
+	w.save(item, others[:3]...)
+	w.wantListed(item, others[3], 4)
+	w.wantHolder(others[3], item, 1, holder)
+}
