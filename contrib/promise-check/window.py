@@ -9,7 +9,7 @@ from types import SimpleNamespace as Row
 from clients import Clients, spawn
 from network import EPOCH_S, Network
 from plants import calm, plant
-from rules import SETTLE_S, Cases, History, both, current, rule
+from rules import SETTLE_S, Cases, History, both, count_up, current, rule
 from scenes import admit, medley, scene, third, third_of_each, without
 from wall import time
 
@@ -183,13 +183,21 @@ def count_for_too_long(h: History) -> None:
     a.body["holders"] += list(expired_holders(h, a))
 
 
+def list_again(h: History, was_out: bool) -> None:
+    """An item is listed as if by a renewal. None of its relays was out while it was fresh; or one was, but was back in time."""
+    item, epoch = next(
+        (item, epoch) for item, rows in h.deliveries.items()
+        if rows and not h.claimers(item) and any(d.node in h.out(d.got, h.end_of(d.first + 1)) for d in rows) == was_out
+        and (epoch := max(d.last for d in rows) + 3) > max(listable_in(h, item)))
+    next(calm(h, "view")).entries[item] = h.record.threshold, epoch
+
+
 @plant("lapses")
 def renew_for_no_reason(h: History) -> None:
-    """One of the item's relays was out while it was fresh, but back in time."""
-    a, item, epoch = next(
-        (a, item, epoch) for item, rows in h.deliveries.items() if not h.claimers(item) and any(d.node in h.out(d.got, h.end_of(d.first + 1)) for d in rows)
-        and (epoch := max(d.last for d in rows) + 3) > max(listable_in(h, item)) for a in calm(h, "view"))
-    a.entries[item] = h.record.threshold, epoch
+    before = count_up(lapses(h))["docs"][1]
+    list_again(h, was_out=False)
+    list_again(h, was_out=True)
+    assert count_up(lapses(History(h.record)))["docs"][1] == before + 2
 
 
 @plant("renews")
