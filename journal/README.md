@@ -552,6 +552,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | W17 | [Old reports cost their holders nothing](bugs/old-reports-cost-their-holders-nothing.md) |
 | W20 | [A late report lists nothing](bugs/a-late-report-lists-nothing.md) |
 | W21, W23 | [A long backlog was dropped unread](bugs/a-long-backlog-was-dropped-unread.md) |
+| W22 | [A leaver's saved report was not handed over](bugs/a-leavers-report-was-not-handed-over.md) |
 | S140 | [A report was called saved before its twin's copies had left](bugs/saved-before-the-twins-copies-left.md) |
 | W1 to W3 | [Copies could leave after `saved`; a late tick starved the rest; a repeat waited for its sync](bugs/copies-could-leave-after-saved.md) |
 | | [A clock that jumped made known senders strangers](bugs/clock-jump-forgot-senders.md) |

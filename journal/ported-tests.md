@@ -92,14 +92,13 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `peer.TestACrowdedPeerDozesAndSyncsItsMailWithinTheGap` | longer ticks, and two or three syncs in two gaps | The same limits, with ticks that are really late in place of a flag. Fewer ticks fit the two gaps | read: yes |
 | `flow.TestProgressIsSlowOnlyWhileAPeerIsPressed` | progress is four times slower for 10.5 s after a strain, and then not at all | Four times slower for the first 5 s, and not at all from 15 s on. **Weaker** between those, where the tempo now eases off | read: **weaker,** as it says |
 | `sim.TestSlowCoresGoOnListingAtFiveTimesTheirCapacity`, `TestFullMachinesRecoverFromACut` | L130 | Their marks are off. Limits, seeds and prices are the same, but a simulated call now checks its stamps together and in turns, as the API does | read: the tests are the same, and the model is truer but **easier:** see its own row |
-| `juror`'s transcripts `proposer`, `standby` and `lead`; `ambush.TestLiarsMakeAJuryFallShortOnlyAFewTimesInAnEpoch` | a listing was proposed again after 2 s; a late rank waited for links to a majority; a pulse went alone; at most `MaxNarrowings` slow items | The same steps show it proposed again once its ballot has ended, which is 5 s; the proposal sent as links come up; and the pulse carried by a listing. The scene's limit is still 3, now written out | |
+| `juror`'s transcripts `proposer`, `standby` and `lead`; `ambush.TestLiarsMakeAJuryFallShortOnlyAFewTimesInAnEpoch` | a listing was proposed again after 2 s; a late rank waited for links to a majority; a pulse went alone; at most `MaxNarrowings` slow items | The same steps show it proposed again once its ballot has ended, which is 5 s; the proposal sent as links come up; and the pulse carried by a listing. The scene's limit is still 3, now written out | read: yes, for the new rules; `stuck` is stricter |
 | `ambush.TestLiarsWhoSayThatEverySumDiffersPutOffNoProbeAfterAReceipt` | a stand-in for endless strays also took turns at the holder's budget | Strays no longer use that budget, so the stand-in has gone. The limits and the rest are the same. `member.TestAFloodOfStraysLeavesAHolderItsShareOfTheFullRate` has the strays | read: yes |
 | `route.TestNothingWaitsAtAQuietPeerOrOnAHoldersOwnPath` | as named | A busy holder's own path now waits for its slot, and `TestAHoldersOwnPathSharesTheFrameOfItsMatesReports` says so. The quiet peer is tried on every path | read: **weaker,** by the half whose rule has gone |
-| `juror`'s transcripts `lead`, `proposer`, `standby` and `stuck` | when a juror proposes and votes | Entries carry the pulse; a first listing is proposed again only once its ballot has ended; a late rank asks as its links come up | read: yes, for the new rules; `stuck` is stricter |
-| `store.TestASyncCoversOnlyWhatCameBeforeIt`, `flow.TestTheSlowdownKeepsTicksShortAndComesBack`, `ambush.TestLiarsMakeAJuryFallShortOnlyAFewTimesInAnEpoch`, `juror.TestABusyJurorTellsFewMatesInATickAndManyOfEachProof` | as named | The gap counts from a sync's end; the second has moved; the others have the values of constants that have gone | read: yes |
+| `store.TestASyncCoversOnlyWhatCameBeforeIt`, `flow.TestTheSlowdownKeepsTicksShortAndComesBack`, `juror.TestABusyJurorTellsFewMatesInATickAndManyOfEachProof`, the rest of `flow/pace_test.go` | as named | The gap counts from a sync's end; the second has moved; the third has the value of a constant that has gone; the last drive the tempo too, with the same limits | read: yes |
 | `e2e/mail`, `e2e/browser` | the mail programs and the pages | Most now have a window of an hour. Those that need a listing to lapse have none, as before | read: yes |
-| the simulator's model | | A link to a slow or paused node lasts 15 s, a tick follows the tempo, and a call checks its stamps together. No price has changed | read: each is as the node now does. The last makes every test that is short of CPU **easier,** though the node had always done so |
+| the simulator's model | | A link to a slow or paused node lasts 15 s, a tick follows the tempo, and a call checks its stamps together. No price has changed | read: each is as the node now does. The last makes every test that is short of CPU **easier,** though the node had always done so. Without it, at e6aa80c5, `TestSlowCoresGoOnListingAtFiveTimesTheirCapacity` fails, with 1,226 listings of 1,228; `TestFullMachinesRecoverFromACut` passes |
 | the lab's liars on real processes | attacks at full strength | Up to 48 share [a host](hosted-liars.md) | read: yes for the protocol, where no attack has changed. They now withhold rosters and past listings. They take a fifth less CPU, so a full machine is **easier** on the honest |
-| the promise check's `lapses` | only a new copy lists an item again | So may a renewal, in its own two epochs, but only if its relay was out or saw no jury at work as the report's epochs closed, or has lost its disk. The planted lie is a renewal by a relay that was out, but back in time | |
-| `ambush.TestATwinRecountsOnlyWhatItsHomeHasNot` | a twin spares the jury while its home proves, and recounts when it stops | The same scene and deadline. It now counts the twin's offers too, as its members may serve only themselves before the count is listed. `TestATwinsRecountReachesJurorsWhoKeepNoneOfItsReports` requires the proof itself to travel | |
-| the planted bug "a reporter trusts its signers' disks" | caught by `sim.TestAReportOutlivesItsSignersDisks` | That was by luck of timing, which `b9657f58` ended though it changed only jurors. `ambush.TestASavedReportOutlivesItsOnlyHonestSignersDisk` now stages the case, and catches the same bug. The simulation is unchanged | |
+| the promise check's `lapses` | only a new copy lists an item again | So may a renewal, in its own two epochs, but only if its relay was out or saw no jury at work as the report's epochs closed, or has lost its disk. Two renewals are planted: with no fault near, and by a relay that was back in time | read: yes where no fault is near. It is looser in that a relay which gave no current answer in half an epoch is excused |
+| `ambush.TestATwinRecountsOnlyWhatItsHomeHasNot` | a twin spares the jury while its home proves, and recounts when it stops | The same scene and deadline. It now counts the twin's offers too, as its members may serve only themselves before the count is listed. `TestATwinsRecountReachesJurorsWhoKeepNoneOfItsReports` requires the proof itself to travel | read: yes, the two together. Alone it is stricter while the home proves, and weaker once that stops |
+| the planted bug "a reporter trusts its signers' disks" | caught by `sim.TestAReportOutlivesItsSignersDisks` | That was by luck of timing, which `b9657f58` ended though it changed only jurors. `ambush.TestASavedReportOutlivesItsOnlyHonestSignersDisk` now stages the case, and catches the same bug. The simulation is unchanged | read: yes, with the new scene; the simulation alone is **weaker** than it was |

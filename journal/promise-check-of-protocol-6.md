@@ -59,3 +59,21 @@ Reading the new code and staging each suspicion found ten faults, none of which 
 [five ways through the window](bugs/five-ways-through-the-window.md), two in who pays for old reports (W15 and [W17](bugs/old-reports-cost-their-holders-nothing.md)), [slow restarts](bugs/a-stuffed-shelf-made-restarts-slow.md), and [two ways for liars to set the pace](strain.md).
 Both of those about paying came from the fix that the reader had proposed for the fifth. So a fix needs an attack of its own, whoever proposed it.
 Reading found nothing in the repair loop, the deferred checks, the certificates that are checked together, or the lent buffers.
+
+## After the tempo, the ring and renewals
+
+| run | commit | check | seed | busy | by the documents | by the brief, besides |
+|---|---|---|---|---|---|---|
+| 22 | e04fff5d | 22 scenes; stopped for other work | 81821 | 81-100% | **broken:** `power` (`prompt`, 38 of 8,754). Four scenes with liars **did not finish.** See below | P8, P11, P12 |
+| 23 | b25dc744, with 1d5bb4f6 | `slow_mail`, `slow_anyhow` and the new `late_mail` | 81822 | 95-96% | **exit 1:** `late_mail` (`renews`, 12 of 24: W21); `slow_anyhow` (`listed`, `count`, `slow`, `available`). `slow_mail` held, once a slip in the new `lapses` was mended | P11 |
+
+**Run 22.** A liar keeps no ring, and so read none. On a killed node's folder it took itself for a backup, and was never ready. A ring is now read by its own size.
+In `power`, calls waited up to 10 s as all nodes started at once, and most ended in the same second. We blame the shared disk, as in runs 10 and 14.
+
+**Run 23.** In `slow_anyhow` the clients were starved for 15 s, in which they made about a sixth of their lookups. Most of those were current, and the late items that we looked at did reach all 40 nodes.
+
+**Is a renewal that lists a lapsed item again a wrong answer?** No: its count is true within the window, and a further copy would do the same. So `lapses` was [replaced](ported-tests.md).
+
+Reading and staging found three losses: [W21 and W23](bugs/a-long-backlog-was-dropped-unread.md), and [W22](bugs/a-leavers-report-was-not-handed-over.md). The first and the last showed only with hundreds of reports, where the tests had a few.
+It found nothing in heads that do not wait for the disk, brief summaries, carried pulses, recounts on demand, the tempo or dials that cross; those were only read.
+It missed a crash on a page of other committees' reports (`b6d2f9e3`), and that liars could slow what a fallback passes on (`6b6ce70e`). Forged renewals counted for nothing, and 24 scenes of mutated messages crashed no peer.
