@@ -557,6 +557,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | W1 to W3 | [Copies could leave after `saved`; a late tick starved the rest; a repeat waited for its sync](bugs/copies-could-leave-after-saved.md) |
 | | [A clock that jumped made known senders strangers](bugs/clock-jump-forgot-senders.md) |
 | | [A forkable quorum, an unchecked address, and a key that the node could not read](bugs/three-slips-in-signing-and-keys.md) |
+| | [Hosted liars kept a node stale before any attack](bugs/hosted-liars-kept-a-node-stale.md) |
 | | [A gateway kept its node's old id](bugs/gateway-kept-old-id.md) |
 | | [An applicant could aim an authority's probe at its private network](bugs/a-probe-could-be-aimed-inward.md) |
 | | [Another site's page could probe an API on a LAN address](bugs/other-sites-probe-the-api.md) |

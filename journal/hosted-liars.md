@@ -8,7 +8,8 @@ All runs are of `siege`, on a few cores of a machine whose others were full. Run
 ## What a host is
 
 Up to 48 liars, dealt by committee, share a runtime, a roster and a den, and pass frames to each other in memory. They tick six at a time, back to back.
-They have no API, guests, pleas or memory of past listings. So an honest node that asks one for a roster or a past listing now gets nothing, where it used to get the truth.
+They have no API, guests or memory of past listings. So an honest node that asks one for a roster or a past listing now gets nothing, where it used to get the truth.
+At first they had no pleas either, which [kept some nodes stale](bugs/hosted-liars-kept-a-node-stale.md). The costs below are from then.
 
 [We had not built this](thousand.md#the-liars-own-cost) because one process gets a smaller share of a full machine. A host has a thread for six liars, and the priority that gives those their weight.
 Where it may not raise its priority, each liar still gets a process. The summary's `attack` shows what liars sent and how late they ticked, either way.

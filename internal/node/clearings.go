@@ -22,21 +22,33 @@ type withClearings struct {
 	genesis  *genesis.Genesis
 	book     *clearing.Book
 	exchange *clearing.Exchange
-	store    *pleas.Store
-	// versions are the one in force and the latest, as the book was last told. changes is the book's count, as the store was.
+	// save is called when the book or the keys have changed.
+	save func()
+	// versions are the one in force and the latest, as the book was last told. changes is the book's count, at the last save.
 	versions [2]uint64
 	changes  uint64
 	epoch    uint64 // at the last tick
 }
 
-func (n *node) addClearings(m peer.Machine, now clock.Time) peer.Machine {
-	g, network := n.home.Genesis, sig.NewNetwork(n.home.Genesis.ID())
+func newWithClearings(m peer.Machine, g *genesis.Genesis, network *sig.Network, now clock.Time) *withClearings {
 	book := clearing.NewBook(clearing.NewVoices(g, m.Chain(), peer.RosterAt(m, g.EpochAt(now.Wall))), now.Wall)
-	store := pleas.Open(n.home.Dir, network, book, n, n.log)
-	n.local.Clearings, n.local.Pleas = book, store
-	exchange := clearing.NewExchange(network, book)
-	exchange.Intact, exchange.Follows = store.Intact(n.lostData), !n.role.member
-	return &withClearings{Machine: m, genesis: g, book: book, exchange: exchange, store: store, epoch: g.EpochAt(now.Wall)}
+	return &withClearings{Machine: m, genesis: g, book: book, exchange: clearing.NewExchange(network, book), epoch: g.EpochAt(now.Wall)}
+}
+
+func (n *node) addClearings(m peer.Machine, now clock.Time) peer.Machine {
+	network := sig.NewNetwork(n.home.Genesis.ID())
+	c := newWithClearings(m, n.home.Genesis, network, now)
+	store := pleas.Open(n.home.Dir, network, c.book, n, n.log)
+	n.local.Clearings, n.local.Pleas, c.save = c.book, store, store.Changed
+	c.exchange.Intact, c.exchange.Follows = store.Intact(n.lostData), !n.role.member
+	return c
+}
+
+// RelayingPleas is for a member that is driven outside a node. Its neighbours wait for its pleas, so it exchanges them, but saves none.
+func RelayingPleas(m peer.Machine, cfg peer.Config, now clock.Time) peer.Machine {
+	c := newWithClearings(m, cfg.Genesis, cfg.Network, now)
+	c.save, c.exchange.Intact = func() {}, cfg.FirstStart
+	return c
 }
 
 // Signer is [pleas.Node.Signer].
@@ -100,7 +112,7 @@ func (c *withClearings) Tick(now clock.Time) peer.Effects {
 	})
 	if changes := c.book.Changes(); changes != c.changes {
 		c.changes = changes
-		c.store.Changed()
+		c.save()
 	}
 	return fx
 }
@@ -113,5 +125,5 @@ func (c *withClearings) Standing() peer.Standing {
 
 func (c *withClearings) SetKeys(keys []*sig.PrivateKey) {
 	c.Machine.SetKeys(keys)
-	c.store.Changed()
+	c.save()
 }

@@ -84,3 +84,14 @@ func TestHostedLiarsAttack(t *testing.T) {
 	eventually(t, "the flood is measured", func() bool { return c.Deeds().Sent["retries"].Bytes > 0 })
 	eventually(t, "it has reached an honest node", func() bool { return statusAt(t, c.API(0)).Counters["received_bytes_retries"] > 0 })
 }
+
+// In a large network, liars are now and then most of a node's neighbours. Here they and two nodes that are down are.
+func TestANodeThatNeedsHostedLiarsForHalfOfItsNeighboursCatchesUp(t *testing.T) {
+	c := startHosted(t)
+	for _, i := range []int{0, 6, 7} {
+		check(t, c.Kill(i))
+	}
+	check(t, c.Restart(0))
+	defer func() { t.Logf("its last reason to be stale: %q", statusAt(t, c.API(0)).Why) }()
+	eventually(t, "it has caught up", func() bool { return state(t, c, 0) == "fresh" })
+}

@@ -13,6 +13,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node"
 	"tallyfold.org/tallyfold/internal/node/home"
 	"tallyfold.org/tallyfold/internal/node/link"
 	"tallyfold.org/tallyfold/internal/node/wal"
@@ -21,7 +22,7 @@ import (
 // writeEvery is how often a tenant moves its log from memory to files, which are never synced. A long epoch's would not fit.
 const writeEvery = time.Second
 
-// A tenant is a liar in a host. It has a node's folder and links, and nothing else of a node: no API, guests, pleas or memory of past listings.
+// A tenant is a liar in a host. It has a node's folder and links, and all that neighbours wait for on those. It has no API, guests or memory of past listings.
 type tenant struct {
 	host *Host
 	dir  string
@@ -35,7 +36,8 @@ type tenant struct {
 
 // A life lasts from a start to a kill.
 type life struct {
-	*rogue
+	peer.Machine
+	rogue *rogue
 	home  *home.Home
 	log   *wal.Log
 	mesh  *link.Mesh
@@ -84,6 +86,7 @@ func (t *tenant) open() (_ *life, err error) {
 		return nil, err
 	}
 	l.rogue = t.host.lair.newRogue(core, cfg)
+	l.Machine = node.RelayingPleas(l.rogue, cfg, l.now())
 	if l.mesh, err = link.Listen(link.Config{Address: h.Config.Listen, DialPorts: h.Config.DialPorts, Network: h.Genesis.ID()}); err != nil {
 		return nil, err
 	}
@@ -130,7 +133,7 @@ func (t *tenant) tick(l *life) {
 	}
 	l.mesh.Poll(deliver)
 	fx := l.Tick(now)
-	l.tickAt = now.Mono + peer.TickEvery + max(fx.Rest, l.nap())
+	l.tickAt = now.Mono + peer.TickEvery + max(fx.Rest, l.rogue.nap())
 	if fx.Links != nil {
 		l.mesh.SetIdentity(fx.Links.Self, fx.Links.Key)
 		l.neighbours, l.rewire = slices.Clone(fx.Links.Neighbours), true
