@@ -261,6 +261,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | D11 | [With a clock at 1970, every item was remembered](bugs/1970-remembers-everything.md) |
 | D12 | [`/v1/popular` refused its own `next`](bugs/popular-refuses-its-next.md) |
 | | [A power cut cleared a log file that was left half written](bugs/a-half-written-file-was-cleared.md) |
+| | [Twelve paused ranks stopped all listing](bugs/twelve-paused-ranks-stopped-listing.md) |
 | D13, K10 | [After a failed sync, the log took unwritten records for durable](bugs/failed-sync-taken-for-durable.md) |
 | D14 | [A log from another network was believed](bugs/another-networks-log.md) |
 | D15 | [A slow disk cleared remembered mail, and taught its sender](bugs/a-slow-disk-cleared-remembered-mail.md) |

@@ -50,8 +50,12 @@ func (j *Juror) keepTime(now role.Moment) {
 	} else {
 		j.restedAt, j.lastCheckpoint, j.idle = now.Mono, now.Mono-params.Idle, waiting{}
 	}
-	if j.restedAt == now.Mono || now.Headless {
+	if j.restedAt == now.Mono {
 		j.Restart(now)
+	} else if now.Headless { // Waits only stand still. A late rank's is longer than the time between late heads.
+		for _, c := range j.order {
+			c.since = min(now.Mono, c.since+now.Mono-j.tickedAt)
+		}
 	}
 	if !j.book.CaughtUp() || j.stuck { // Or every rank would be overdue at once.
 		j.lastCheckpoint = max(j.lastCheckpoint, now.Mono-params.Idle)
