@@ -16,7 +16,7 @@ func (q *FIFO[T]) Len() int { return len(q.items) - q.head }
 
 // Push adds an item at the back.
 func (q *FIFO[T]) Push(item T) {
-	if len(q.items) == cap(q.items) && q.head > 0 && q.head >= q.Len() {
+	if len(q.items) == cap(q.items) && q.head > q.Len()/8 {
 		live := copy(q.items, q.items[q.head:])
 		clear(q.items[live:])
 		q.items, q.head = q.items[:live], 0

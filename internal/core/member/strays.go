@@ -23,7 +23,7 @@ type strays struct {
 	// Liars can make strays faster than they may be passed on, so those of holders who have few go first.
 	// Of one holder's, each seat begins with those whose tickets name it, so in a backlog all pass on different reports.
 	due     *flow.Ranked[stray]
-	resting flow.FIFO[stray]
+	resting flow.FIFO[restingStray]
 	passing flow.Bucket
 	// Those that come due until lookAt are verified together.
 	lookAt time.Duration
@@ -32,7 +32,11 @@ type strays struct {
 type stray struct {
 	held
 	passes int
-	rest   role.Wait
+}
+
+type restingStray struct {
+	stray
+	rest role.Wait
 }
 
 func newStrays(seat role.Seat) strays {
@@ -68,7 +72,7 @@ func (m *Member) passStrays(now role.Moment) {
 	}
 	ss, passed := &m.strays, map[uint64][]*slot{}
 	for ss.resting.Len() > 0 && ss.resting.Front().rest.Over(now) {
-		m.queueStray(ss.resting.Pop())
+		m.queueStray(ss.resting.Pop().stray)
 	}
 	ss.due.Serve(now.Budget(params.TickReports), m.strayPrice, func(s stray, _ float64) bool {
 		if ss.passing.Tokens(now.Mono) <= 0 {
@@ -81,8 +85,8 @@ func (m *Member) passStrays(now role.Moment) {
 		if ss.due.State("").Waiting > rules.MaxBatchReports { // Otherwise all seats have just passed the same ones.
 			s.passes++
 		}
-		if s.rest = m.seat.Wait(now, params.PassEvery(m.seat.EpochLength())); now.Open(s.epoch) || !now.Connected || now.ClockIsWrong {
-			ss.resting.Push(s)
+		if now.Open(s.epoch) || !now.Connected || now.ClockIsWrong {
+			ss.resting.Push(restingStray{s, m.seat.Wait(now, params.PassEvery(m.seat.EpochLength()))})
 		}
 		return true
 	})
