@@ -15,6 +15,8 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/node/wal"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
 // openMailPorts gives node 0 its two UDP ports, and leaves their other settings as they are by default.
@@ -40,6 +42,19 @@ func (tr *trial) reportByPyzor(address, digest string) string {
 	return string(answer[:n])
 }
 
+// replays says whether a copy of a running node's log has a record with some bytes.
+func (tr *trial) replays(node int, part []byte) (found bool) {
+	dir, copied := home.NodeDir(tr.dir, node), tr.TempDir()
+	files, _ := filepath.Glob(filepath.Join(home.DataDir(dir), "*.log"))
+	for _, file := range append([]string{filepath.Join(home.DataDir(dir), wal.RingName)}, files...) {
+		tr.must(os.WriteFile(filepath.Join(copied, filepath.Base(file)), rulestest.Must(os.ReadFile(file)), 0o600))
+	}
+	log := rulestest.Must(wal.Open(wal.OS(copied), rulestest.Must(home.ReadGenesis(dir)).ID()))
+	defer log.Close()
+	rulestest.Must(log.Replay(func(_ uint64, _ int64, record []byte) { found = found || bytes.Contains(record, part) }))
+	return found
+}
+
 func TestPyzorsReportIsInTheLogWhenItIsAnswered(t *testing.T) {
 	tr := newTrial(t, time.Minute, time.Second)
 	config := tr.openMailPorts()
@@ -52,13 +67,7 @@ func TestPyzorsReportIsInTheLogWhenItIsAnswered(t *testing.T) {
 			continue // The machine is so busy that a sync took seconds.
 		}
 		saved++
-		var log []byte
-		files, _ := filepath.Glob(filepath.Join(home.NodeDir(tr.dir, 0), "data", "*"))
-		for _, file := range files {
-			text, _ := os.ReadFile(file)
-			log = append(log, text...)
-		}
-		if !bytes.Contains(log, digest) {
+		if !tr.replays(0, digest) {
 			t.Fatalf("report %d was answered with OK, and a crash would now lose it", i)
 		}
 	}
