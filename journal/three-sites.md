@@ -37,6 +37,9 @@ Each has had a fix since, and the simulator showed only the second. Are they men
 **Ninth cluster: 105 machines for 5,000 peers, 14 for 1,000, and the checker.** `siege` and `peak` now keep every promise at 1,000. Carriers, juries and heads have all changed since two hops last ran on real processes. Do 5,000 keep them too?
 By the last such run's load, 560 cores would be full, so we take 840. And with an old version's repairs sent lazily, does the second roster change still overload 1,000?
 
+**Tenth cluster: 140 machines, 14 more, and the checker.** 5,000 failed on 840 cores. Is that for want of room, or has the node become worse than it was on 1,120?
+Most of those machines then become seven networks of 1,000, to ask the sixth cluster's questions of the finished node, and whether a roster change fits 168 cores. The other 14 play an epoch of five minutes.
+
 ## Every run
 
 They are on 112 cores unless the row says otherwise, and faults are under `siege`. [The summaries](three-sites.jsonl) have the rest. No run broke `not_listed`, `saved`, `once` or `epoch`.
