@@ -26,7 +26,7 @@ They must meet those of E, so something is sent twice.
 | Only the handover, or only for items with two holders | It saves up to four fifths. Members that leave hand nothing over, and the second needs a way to pull. Not built |
 | **File each report under both versions as it comes** | Drawn claims did so already, so this removed a condition |
 
-The old version's receipt serves for both. Since the holder has then made 24 tries, the handover falls from 40 to 8, unless the version came late. A late one's backlog comes out of the repair budget.
+The old version's receipt serves for both. A late version's backlog comes out of the repair budget.
 
 ## What each gained
 
@@ -35,17 +35,31 @@ The old version's receipt serves for both. Since the holder has then made 24 tri
 | | worst 2 s: CPU | bytes | during E − 1: CPU | bytes |
 |---|--:|--:|--:|--:|
 | before | 2.5 | 3.3 | 1.1 | 1.0 |
-| filing ahead, the thin handover, and spread dials | 1.5 | 1.6 | 1.2 | 1.6 |
+| filing ahead, a fifth of the handover, and spread dials | 1.5 | 1.6 | 1.2 | 1.6 |
+| at `829074fc`, with the full handover again | 1.7 | 1.7 | 1.2 | 1.5 |
 
 Those three were not measured apart. So the work is spread, and one epoch still costs a fifth more. On real processes it was nearer a third.
 
 With 112 real processes on eight cores, 58% busy, `rosters` had a p99 of 10.2 s at `4feafa16`, and 4.6 s with them. Each is one run. With 147, which was 85% busy, `a4c60e4b` had broken `listed` 1,934 times.
 
 Among 1,000 in three sites that was not enough. One run of two got through the first change, and neither through the second, two epochs later, when three versions are open.
-From about 350 frames a second for each peer, TCP sent 3 to 8% of its segments again, against 0.3%. We take that to be the tunnels' limit. So the links of a version that carries no mail now have a heartbeat every 2.5 s.
+From about 350 frames a second for each peer, TCP sent 3 to 8% of its segments again, against 0.3%. We take that to be the tunnels' limit. So the links of a version that carries no mail now have a heartbeat every 2.5 s, and its repairs wait for that.
+Neither showed a gain by itself: the next runs left 8,562 and 12,081 items never listed. Most of those frames came from [slow echoes](three-sites.md#what-the-last-four-clusters-showed).
+
+With that mended too, at `873f100e`:
+
+| `rosters` among 1,000 | flag p99 (s) | never listed | an ordinary peer's % of a core: calm, dialling, E − 1, E, with three versions |
+|---|--:|--:|---|
+| 112 cores | 68.5 | 173 | 3.1, 4.0, 4.3, 5.1, and then the machines were full |
+| 168 cores | 2.5 | 0 | 3.2, 4.0, 4.3, 5.5, 5.4 to 6.0 |
+
+So the burst is gone, but we missed our aim of little more than calm, and none of this work gives way to first listings but a late version's backlog.
+Every version moves every peer and every item. Keeping the layout while only a few members come or go would remove the cost, and needs a new roster format.
 
 ## Wrong turns
 
+- We cut the handover to a fifth, as the holder had already sent the report. But [a leaver has not](bugs/a-leavers-report-was-not-handed-over.md), and one report in 600 was lost. `dcb0ace8` and `829074fc` undo that.
+- Peers doubt for a few seconds at a change, until a closing head and then a firm one have come. Asking for those on six paths saved about one second in one simulated run, so we left it.
 - We first gave receipts ahead of the version. Members then doubted their disks for longer after an outage, and two scenes failed.
 - We first gave no second receipt at all. `TestRosterChangesUnderLoad` shows that a client who asks about E is owed one of E's roster, so asking now fetches it.
 - Keys were compared as pointers, and a node reads its own again with each version. The simulator does not, so only real processes showed the burst of receipts.
@@ -58,3 +72,5 @@ No part is large. But 71 peers need 39 core-seconds together, and their machine 
 
 Mail was late for two reasons. The API's port opened only after the replay, so mail was refused, and came again with a later stamp. It now opens first, and calls wait.
 And a node answers 503 until it has an epoch, though it keeps the mail, and the lab's queue then sends only 16 letters at a time. That stays: an answer must have an epoch.
+
+In three runs since, in which whole machines restarted, no item went unlisted. Most of their nodes gave an epoch within 12 s, and a few took over 20.

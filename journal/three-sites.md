@@ -73,10 +73,30 @@ The checker prints only the first violations of each key, and those that we read
 | `6d5c1160` | 1,000 | `siege` | 58 | 1.6 | 2.4 | 0 | 0 | 0 | 0 |
 | `6d5c1160` | 1,000 | `siege` | 58 | 1.6 | 2.4 | 0 | 0 | 0 | 0 |
 | `6d5c1160` | 1,000 | a machine destroyed | 73 | 2.5 | 22.5 | 84 | 9 | 49 | 19 |
+| `69377713` | 1,000 | `siege` | 63 | 1.6 | 4.8 | 0 | 0 | 0 | 0 |
+| `69377713` | 1,000 | `peak` | 62 | 2.8 | 27.4 | 0 | 541 | 667 | 0 |
+| `69377713` | 1,000 | site cut, slow disk | 68 | 4.9 | 24.2 | 88 | 485 | 667 | 0 |
+| `69377713` | 1,000 | 1 machine loses power, later 2 | 64 | 3.7 | 19.5 | 0 | 0 | 4 | 0 |
+| `b2f76bb7` | 1,000 | `siege` | 56 | 1.5 | 2.7 | 0 | 0 | 0 | 0 |
+| `b2f76bb7` | 1,000 | `peak` | 57 | 1.6 | 5.5 | 0 | 0 | 0 | 0 |
+| `b2f76bb7` | 1,000 | site cut, slow disk | 63 | 5.0 | 17.5 | 22 | 183 | 50 | 0 |
+| `b2f76bb7` | 1,000 | `rosters` | 76 | 60.6 | 121.2 | 11,813 | 78 | 767 | 8,562 |
+| `8044092e`§ | 5,000 | `siege`, 840 cores | 62 | 18.9 | 56.4 | 7,952 | 545 | 750 | 23 |
+| `8044092e`§ | 1,000 | `rosters` | 72 | 68.7 | 138.4 | 14,326 | 0 | 767 | 12,081 |
+| `8044092e`§ | 1,000 | `rosters`, its first 105 s, with fewer frames | 73 | 1.6 | 49.6 | 2,841 | 112 | 717 | 1,218 |
+| `873f100e` | 5,000 | `siege`, 1,120 cores | 52 | 2.1 | 3.2 | 0 | 0 | 12 | 0 |
+| `873f100e` | 1,000 | `siege` | 53 | 1.4 | 2.9 | 0 | 0 | 0 | 0 |
+| `873f100e` | 1,000 | `peak` | 58 | 2.1 | 6.4 | 0 | 0 | 19 | 0 |
+| `873f100e` | 1,000 | site cut, slow disk | 67 | 8.9 | 23.8 | 0 | 2,751 | 91 | 0 |
+| `873f100e` | 1,000 | 1 machine loses power, later 2 | 60 | 2.9 | 11.8 | 0 | 0 | 37 | 0 |
+| `873f100e` | 1,000 | a machine returns with empty disks | 61 | 1.6 | 4.7 | 0 | 0 | 1 | 0 |
+| `873f100e` | 1,000 | `rosters` | 73 | 5.2 | 68.5 | 7,413 | 1,021 | 734 | 173 |
+| `873f100e` | 1,000 | `rosters`, 168 cores | 57 | 1.5 | 2.5 | 0 | 0 | 1 | 0 |
 
-† With the change to sums, below. ‡ With `7b2794ac` and `3314e666`.
+† With the change to sums, below. ‡ With `7b2794ac` and `3314e666`. § With `dcb0ace8` and `e6aa80c5`. The runs of `69377713` had one later fix to receipts, and those of `b2f76bb7` logged each ballot.
 
 The fourth cluster's run is not in the table. We stopped it after 820 s, as its disks were nearly full. It had broken `listed` and `stale`.
+Nor are two runs of `rosters` at `69377713`. In both nearly all peers were stale for over a minute, and we did not fetch all their histories.
 
 ## What they showed
 
@@ -99,6 +119,23 @@ Each time a restarted holder took its mail 9 to 20 s after it was back or was of
 Making recounts wait cut their bytes by three fifths, and saved no item. The run in which proofs are also only offered again lost half as many. The four cuts began 24 to 39 s into the trace, so those runs are not exact pairs.
 
 **So does a roster change,** from when the next version's links come up. Links then go silent and are dialled again, and nothing new was listed for 96 s. We did not trace it, and cannot rule out the tunnels.
+
+## What the last four clusters showed
+
+**A cut no longer loses items, but the network is slow for a minute after it.** At `69377713` a working juror then received 517 kB/s of recounts. Making those wait gave 183 late counts at `b2f76bb7`.
+At `873f100e` 2,751 were late. We guess that recounts, held to the planned rate, never work off a backlog; but that cut also fell at an epoch's start.
+
+**The jury can stall on machines with room.** At `69377713`, `peak` had a p99 of 27 s at a tempo of one. No simulation showed it. Several faults in choosing the lead and in widening fitted, and it has not come back since they were mended.
+
+**Slow echoes multiplied frames.** At `8044092e` a peer's frames went from 150 to 380 a second while its bytes fell by two fifths, and most links went silent. We counted frames by their cause, and allowed a full link one in 750 ms.
+That held them at 250 and kept the links up, but the machines were still full. `95af1d3e` mended the cause. The run of 5,000 on 840 cores came before it, so we do not know whether those would now do.
+
+**A roster change [needs about two thirds more CPU](roster-change.md).** On 112 cores the second change still overloads the network. On 168, p99 was as in calm.
+
+**Other tenants took up to 58% of a machine's time,** and the tunnels about 1.2 of its 8 cores. Some machines were at the slowest tempo in calm. All the networks of one cluster ran at once, and may have shared hosts.
+
+**The checker has a machine of its own,** which copies the histories, so the others can go first. It takes 10 to 17 s for 1,000 peers, and up to two minutes for 5,000. We did not make it quicker.
+"Empty disks" was a loss of power with the folders then deleted. 10,000 were not tried, as 5,000 had not met their target, and `peak` was not repeated at 5,000.
 
 ## What did not work
 
