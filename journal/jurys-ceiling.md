@@ -70,3 +70,9 @@ So the aims of 1.5 s at p99, and 2 s in three sites, are met only in other epoch
 
 **`hostile` is not dear because of ballots any more.** Among 66 real processes a peer took 2.8 updates a second. Of its 5.8% of a core, verifying proofs was 0.26, checking reports 0.55, handshakes 0.34, and the witness 0.24. A liar took 3.9%.
 That is one run on a busy machine, with no `siege` beside it, so it does not show why only 260 fitted 32 cores. Simulated among 120, its p99 was 2.1 s, and that of `cunning` 1.1.
+
+## A slow ballot kept the jury wide
+
+After a heal, one ballot at a tempo of 3.3 had 12 of its 15 votes for two seconds, and went to the whole jury. That then stayed at work for four seconds, and `TestAJuryIsNarrowAgainSoonAfterACut` failed with five wide ballots.
+Stretching the two seconds by the tempo left two; we did not commit that. Now a widening under pressure holds for its own ballot alone, which leaves none.
+The price, which we did not measure: liars who vote only at times can make each ballot of a pressed jury wait those two seconds.

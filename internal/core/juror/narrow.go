@@ -20,9 +20,9 @@ type narrowing struct {
 	lastPulse [32]byte
 }
 
-// noteWidening takes a certified ballot that was first put to the narrow part alone.
+// noteWidening takes a certified ballot that was first put to the narrow part alone. While pressed, late votes do not show that any were withheld.
 func (j *Juror) noteWidening(now role.Moment, b *ballot) {
-	if b.began >= j.wideUntil && !j.jury.NarrowCarries(b.update.Update().Signed) {
+	if b.began >= j.wideUntil && !now.Pressed && !j.jury.NarrowCarries(b.update.Update().Signed) {
 		j.wideFor = max(2*j.wideFor, params.FirstWidening)
 		j.wideUntil = now.Mono + j.wideFor
 	}
