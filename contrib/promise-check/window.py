@@ -9,7 +9,7 @@ from types import SimpleNamespace as Row
 from clients import Clients, spawn
 from network import EPOCH_S, Network
 from plants import calm, plant
-from rules import SETTLE_S, Cases, History, both, count_up, current, rule
+from rules import RULES, SETTLE_S, Cases, History, both, count_up, current, rule
 from scenes import admit, medley, scene, third, third_of_each, without
 from wall import time
 
@@ -194,10 +194,10 @@ def list_again(h: History, was_out: bool) -> None:
 
 @plant("lapses")
 def renew_for_no_reason(h: History) -> None:
-    before = count_up(lapses(h))["docs"][1]
+    before = count_up(RULES["lapses"](h))["docs"][1]
     list_again(h, was_out=False)
     list_again(h, was_out=True)
-    assert count_up(lapses(History(h.record)))["docs"][1] == before + 2
+    assert count_up(RULES["lapses"](History(h.record)))["docs"][1] == before + 2
 
 
 @plant("renews")
