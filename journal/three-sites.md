@@ -92,6 +92,7 @@ The checker prints only the first violations of each key, and those that we read
 | `873f100e` | 1,000 | a machine returns with empty disks | 61 | 1.6 | 4.7 | 0 | 0 | 1 | 0 |
 | `873f100e` | 1,000 | `rosters` | 73 | 5.2 | 68.5 | 7,413 | 1,021 | 734 | 173 |
 | `873f100e` | 1,000 | `rosters`, 168 cores | 57 | 1.5 | 2.5 | 0 | 0 | 1 | 0 |
+| `873f100e` | 1,000 | one epoch of five minutes | 62 | 1.7 | 6.3 | 0 | 0 | 11 | 0 |
 
 † With the change to sums, below. ‡ With `7b2794ac` and `3314e666`. § With `dcb0ace8` and `e6aa80c5`. The runs of `69377713` had one later fix to receipts, and those of `b2f76bb7` logged each ballot.
 
@@ -135,7 +136,8 @@ That held them at 250 and kept the links up, but the machines were still full. `
 **Other tenants took up to 58% of a machine's time,** and the tunnels about 1.2 of its 8 cores. Some machines were at the slowest tempo in calm. All the networks of one cluster ran at once, and may have shared hosts.
 
 **The checker has a machine of its own,** which copies the histories, so the others can go first. It takes 10 to 17 s for 1,000 peers, and up to two minutes for 5,000. We did not make it quicker.
-"Empty disks" was a loss of power with the folders then deleted. 10,000 were not tried, as 5,000 had not met their target, and `peak` was not repeated at 5,000.
+"Empty disks" was a loss of power with the folders then deleted. 10,000 were not tried, as 5,000 had not met their target, and `peak` was not repeated at 5,000. These four clusters took 400 core-hours.
+Four of the 5,000 had gaps throughout. That fits a fault of the lab's liars, which `53608d6f` mended afterwards.
 
 ## What did not work
 
