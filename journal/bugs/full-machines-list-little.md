@@ -22,3 +22,6 @@ During a cut, retries and fallbacks more than double what is carried. After the 
 **Tried.** Having all recounts wait for a full jury helped a little, and is kept. Having starved peers heed their jurors at once halved the listings. [strain.md](../strain.md) has both.
 
 **Left to try.** Check a held report's stamp only when it is sent. Lengthen the beat with the strain. Let a cut slow retries as a press does.
+
+**In three sites, at `873f100e`.** Among 1,000 peers on machines 53% busy, a 15 s cut of one site lost no item, but 2,751 counts were late. A second roster change, two epochs after the first, left 173 items never listed.
+See [the runs](../three-sites.md#what-the-last-four-clusters-showed), and [what a change costs](../roster-change.md). No test reproduces that second overload.
