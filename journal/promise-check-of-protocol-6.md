@@ -66,14 +66,21 @@ Reading found nothing in the repair loop, the deferred checks, the certificates 
 |---|---|---|---|---|---|---|
 | 22 | e04fff5d | 22 scenes; stopped for other work | 81821 | 81-100% | **broken:** `power` (`prompt`, 38 of 8,754). Four scenes with liars **did not finish.** See below | P8, P11, P12 |
 | 23 | b25dc744, with 1d5bb4f6 | `slow_mail`, `slow_anyhow` and the new `late_mail` | 81822 | 95-96% | **exit 1:** `late_mail` (`renews`, 12 of 24: W21); `slow_anyhow` (`listed`, `count`, `slow`, `available`). `slow_mail` held, once a slip in the new `lapses` was mended | P11 |
+| 24 | b34c94ef | **all 72 scenes**, on 32 cores that had other work | 81930 | 38-99% | **exit 1,** in 12 of 4.2 million cases, all of lateness: `claims` (`count`, 3 of 114; 99% busy); `power` (`prompt`, 9 of 11,324). `late_mail` held, and each of the 52 rules caught its planted lie | P8, P11, P12, P16 |
+| 25 | b34c94ef, a4c60e4b | `claims` three times at each, and `power` at the first, to explain run 24 | 81930 to 81932 | 44-52% | held | P8 |
+| 26 | 5d1c8505 | eight scenes of juries and load, after two more changes | 81940 | 20-72% | held | P8, P11, P12 |
 
 **Run 22.** A liar keeps no ring, and so read none. On a killed node's folder it took itself for a backup, and was never ready. A ring is now read by its own size.
 In `power`, calls waited up to 10 s as all nodes started at once, and most ended in the same second. We blame the shared disk, as in runs 10 and 14.
 
 **Run 23.** In `slow_anyhow` the clients were starved for 15 s, in which they made about a sixth of their lookups. Most of those were current, and the late items that we looked at did reach all 40 nodes.
 
+**Run 24.** Under a flood on full cores, one item was listed at once and recounted 2 s too late, while no node said `stale`. Counts there took 13.6 s at the median.
+On half-idle cores they took 3 to 4 s, and at most 8.4 s, much as at a4c60e4b. We did not try that commit on full cores. The slow calls in `power` came just after the total outage, as in run 22.
+**No run of all the scenes has held since run 21,** and none since has had quiet cores.
+
 **Is a renewal that lists a lapsed item again a wrong answer?** No: its count is true within the window, and a further copy would do the same. So `lapses` was [replaced](ported-tests.md).
 
 Reading and staging found three losses: [W21 and W23](bugs/a-long-backlog-was-dropped-unread.md), and [W22](bugs/a-leavers-report-was-not-handed-over.md). The first and the last showed only with hundreds of reports, where the tests had a few.
 It found nothing in heads that do not wait for the disk, brief summaries, carried pulses, recounts on demand, the tempo or dials that cross; those were only read.
-It missed a crash on a page of other committees' reports (`b6d2f9e3`), and that liars could slow what a fallback passes on (`6b6ce70e`). Forged renewals counted for nothing, and 24 scenes of mutated messages crashed no peer.
+It missed a crash on a page of other committees' reports (`b6d2f9e3`), that liars could slow what a fallback passes on (`6b6ce70e`), and that nodes waited for hosted liars' pleas (`53608d6f`). Forged renewals counted for nothing, and 24 scenes of mutated messages crashed no peer.
