@@ -59,6 +59,9 @@ func TestNewcomersServeAndLeaversDoNot(t *testing.T) {
 
 // Machines that are over half busy have no room for a burst. Each 2 s are set against the same ones of a calm epoch.
 func TestARosterChangeMakesNoBurstOfWork(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes over a minute")
+	}
 	t.Parallel()
 	const epoch, step = 20 * time.Second, 2 * time.Second
 	hs := newHardship(t, "siege", workload.Options{
