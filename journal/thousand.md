@@ -67,7 +67,7 @@ The first run of `cunning` found A111: under `dawdle` each peer checked 25 updat
 
 ## From 440 to 600
 
-One run each of `siege`, with no audit, and epochs of 15 s but for the last two rows. [The published runs](../docs/performance.md) are of `6c0eaa3c`.
+One run each of `siege`, with no audit, and epochs of 15 s but for the last two rows. At `6c0eaa3c`, three runs of 600 had a p99 of 1.49, 2.17 and 1.39 s, for 3.7% of a core, and three of 1,000 had 68, 51 and 69 s.
 
 | commit | peers | flag p99 (s) | CPU of an honest peer | machine busy | |
 |---|--:|--:|--:|--:|---|
@@ -89,6 +89,35 @@ We hoped that longer ticks and beats would fit 1,000, at the price of time. They
 So 1,000 need each process to cost about three fifths of what it does at `6c0eaa3c`.
 
 Among 1,000 the pace falls to nearly nothing, and the machine stays full. BLS then takes 0.9 to 1.0% of a core, twice its calm share, and over 300 jurors work where 105 would do.
+
+## From 600 to 1,000
+
+One run each of `siege`, on seeds 7001 to 7102, with epochs of 20 s and no audit. [The published runs](../docs/performance.md) are of `bd84a9a2`, on other seeds.
+
+| commit | peers | flag p50, p99 (s) | CPU | busy | violations | host (s) |
+|---|--:|--:|--:|--:|---|--:|
+| `a4c60e4b`, on a shared machine | 600 | 1.8, 5.0 | 4.5% | 85% | none | |
+| and at `--rate 1` | 800 | 0.7, 2.4 | 2.3% | 56% | none | |
+| and at the full rate | 1,000 | 44, 67 | 3.2% | 95% | every item | |
+| `a4c60e4b` | 600 | 0.9, 1.6 | 4.1% | 72% | none | 9 |
+| `69377713`: [the tempo](tempo.md), the ring, [narrow juries](jurys-ceiling.md), one repair budget | 600 | 1.0, 3.8 | 4.0% | 68% | none; the jury widened | 4 |
+| | 800 | 1.5, 2.9 | 3.7% | 86% | none | 2 |
+| | 1,000 | 13, 32 | 3.1% | 92% | 853 listed, 828 count, 665 stale | 30 |
+| `d1d87e73`: roles follow the tempo, [one certificate a beat](one-certificate.md), fewer frames | 600 | 0.9, 1.7 | 3.5% | 63% | none | 47 |
+| | 800 | 1.5, 3.4 | 3.5% | 83% | none | 6 |
+| | 1,000 | 3.4, 11.5 | 3.0% | 90% | 116 count | 14 |
+| `e04fff5d`: [hosted liars](hosted-liars.md) | 800 | 1.1, 3.3 | 3.4% | 77% | none | 11 |
+| | 1,000 | 5.9, 14.7 | 2.9% | 90% | 192 count, 8 stale | 68 |
+| | 1,000 | 3.7, 9.8 | 2.9% | 86% | 26 count | 5 |
+| `e6aa80c5`: a floor for recounts | 1,000 | 2.5, 9.6 | 2.9% | 84% | 4 stale | 24 |
+| | 1,000 | 47, 67 | 2.6% | 92% | 5,227 of 5,230 listed, 667 stale | 1,027 |
+
+`hostile` among 600 [never started](bugs/hosted-liars-kept-a-node-stale.md) at `e6aa80c5`, and was not run again.
+
+**Most of that came from doing less in trouble, and not from a cheaper node.** We had reckoned on three fifths of the cost. A calm node fell by only a seventh.
+A fourteenth of the mail costs over half as much, which is why holding mail back had never relieved a machine.
+
+What is left among 1,000, in cores: ordinary peers 15.5, jurors 4.7, liars 6.0 and the lab 1.6. Of a juror's 7% of a core, 2.7 go on checking proofs.
 
 ## Where the time goes
 
