@@ -25,3 +25,15 @@ During a cut, retries and fallbacks more than double what is carried. After the 
 
 **In three sites, at `873f100e`.** Among 1,000 peers on machines 53% busy, a 15 s cut of one site lost no item, but 2,751 counts were late. A second roster change, two epochs after the first, left 173 items never listed.
 See [the runs](../three-sites.md#what-the-last-four-clusters-showed), and [what a change costs](../roster-change.md). No test reproduces that second overload.
+
+## A regression: the overload outlasts its cause
+
+`TestPromiseOneReturnsAfterTenTimesTheCapacity` passed at `a4c60e4b`. **It fails now, and is marked,** with its limits and seed unchanged.
+A starved node takes about 550 of the 1,000 deliveries that it is offered each second. So the surge ends at 22 s, but its mail goes on coming until about 51 s, and items that then fall due are late or never listed.
+
+We suspect, and have not shown, the rule that puts a starved node's ticks before its mail (`10874d81`, `bae47388`). That is also what lets `TestSlowCoresGoOnListingAtFiveTimesTheirCapacity` pass.
+
+| tried, and not committed | outcome |
+|---|---|
+| Undo `95af1d3e`, at which the test turned | Its seed passes, by luck: two other seeds fail either way |
+| Hold earlier epochs' mail back while pressed, or at any slow tempo | No change |
