@@ -112,7 +112,13 @@ One run each of `siege`, on seeds 7001 to 7102, with epochs of 20 s and no audit
 | `e6aa80c5`: a floor for recounts | 1,000 | 2.5, 9.6 | 2.9% | 84% | 4 stale | 24 |
 | | 1,000 | 47, 67 | 2.6% | 92% | 5,227 of 5,230 listed, 667 stale | 1,027 |
 
-`hostile` among 600 [never started](bugs/hosted-liars-kept-a-node-stale.md) at `e6aa80c5`, and was not run again.
+`hostile` among 600 [never started](bugs/hosted-liars-kept-a-node-stale.md) at `e6aa80c5`. These are single runs of `6d57d6ee`:
+
+| workload | seed | peers | flag p99 (s) | violations |
+|---|--:|--:|--:|---|
+| `churn` | 9401 | 1,000 | 5.8 | none |
+| `siege --rate 50` | 9402 | 360 | 15 | 24 count, 1 stale; the machine was only 73% busy |
+| `hostile` | 9400 | 600 | | **It ended early, with no listing checked** |
 
 **Most of that came from doing less in trouble, and not from a cheaper node.** We had reckoned on three fifths of the cost. A calm node fell by only a seventh.
 A fourteenth of the mail costs over half as much, which is why holding mail back had never relieved a machine.
