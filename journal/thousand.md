@@ -118,7 +118,7 @@ One run each of `siege`, on seeds 7001 to 7102, with epochs of 20 s and no audit
 |---|--:|--:|--:|---|
 | `churn` | 9401 | 1,000 | 5.8 | none |
 | `siege --rate 50` | 9402 | 360 | 15 | 24 count, 1 stale; the machine was only 73% busy |
-| `hostile` | 9400 | 600 | | **It ended early, with no listing checked** |
+| `hostile` | 9400 | 600 | | Not judged: the machine had no nftables for its partition |
 
 **Most of that came from doing less in trouble, and not from a cheaper node.** We had reckoned on three fifths of the cost. A calm node fell by only a seventh.
 A fourteenth of the mail costs over half as much, which is why holding mail back had never relieved a machine.
