@@ -124,7 +124,7 @@ func (j *Juror) checkSuspects(b *ballot) {
 	case len(ranks) > 1:
 		b.suspects = append(b.suspects, ranks[len(ranks)/2:], ranks[:len(ranks)/2])
 	default:
-		j.out.Liars = append(j.out.Liars, Liar{Peer: j.jury.Jurors[ranks[0]], Kind: wire.Vote})
+		j.out.Liars = append(j.out.Liars, role.Offence{Link: j.jury.Jurors[ranks[0]], Kind: wire.Vote})
 		for _, other := range j.ballots {
 			if other.sound[ranks[0]] == nil {
 				delete(other.votes, ranks[0])

@@ -46,7 +46,7 @@ type exhibit struct {
 	point
 	proof           rules.Proof
 	holders         []roster.ID
-	from            Liar // if the proof turns out false
+	from            role.Offence // if the proof turns out false
 	intake          *intake
 	bytes           int
 	taken, summoned bool
@@ -104,7 +104,7 @@ func (j *Juror) TakeProof(now role.Moment, from roster.ID, m wire.Message, proof
 	}
 	wanted := j.isNews(p, entry) || j.demanded(now, p.key) && !j.supports(p) || j.undercuts(now, p.key, holders)
 	if wanted && j.hears(proof.Item) {
-		suspect := Liar{Peer: from, Kind: m.Kind}
+		suspect := role.Offence{Link: from, Kind: m.Kind}
 		if j.seat.Router.Unchecked(from, m) {
 			suspect.Carried, suspect.Origin = true, m.Origin
 		}
@@ -237,7 +237,7 @@ func (j *Juror) take(now role.Moment, s *selection, demanded []*exhibit, in *int
 }
 
 // convict drops all else that a liar has sent, so that a queue of forgeries costs one tick.
-func (j *Juror) convict(liar Liar) {
+func (j *Juror) convict(liar role.Offence) {
 	if slices.Contains(j.out.Liars, liar) {
 		return
 	}

@@ -116,7 +116,7 @@ func (s *stage) Tick() (lines []string) {
 		}
 	}
 	for _, liar := range out.Liars {
-		sent.Add(fmt.Sprintf("a false %v came from rank", liar.Kind), slices.Index(jury.Jurors, liar.Peer))
+		sent.Add(fmt.Sprintf("a false %v came from rank", liar.Kind), slices.Index(jury.Jurors, liar.Link))
 	}
 	lines = append(lines, sent.Lines(transcript.List)...)
 	for _, u := range out.Certified {

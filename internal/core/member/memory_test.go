@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"tallyfold.org/tallyfold/internal/core/member"
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/core/role/roletest"
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -50,7 +50,7 @@ func (l *larder) hold(items []evidence.Item, holders ...roster.ID) (stored int) 
 	return l.m.Stored() - before
 }
 
-func (l *larder) tickWith(storedBytes int) member.Output {
+func (l *larder) tickWith(storedBytes int) role.Output {
 	l.Now.StoredBytes = storedBytes
 	return l.m.Tick(l.Now, l.heard)
 }

@@ -37,7 +37,7 @@ func (m *Member) TakeShare(now role.Moment, f rules.CheckedFiling) {
 
 // worthSharing says whether the committee may have enough holders of an item to list it, though no member has them all.
 // The twin does not: its batches come before its proofs are due. A later fallback must, or what has slid there might never wake.
-func (m *Member) worthSharing(g Growth, s *slot, known int) bool {
+func (m *Member) worthSharing(g role.Growth, s *slot, known int) bool {
 	need := m.seat.Sizes().Need
 	if known >= 2*need || s.choice == 1 || m.list.Covered(g.Item, g.Epoch) > 0 { // With twice the need, the mates have enough too.
 		return false

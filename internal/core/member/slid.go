@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
@@ -21,7 +22,7 @@ func (m *Member) rests(epoch uint64, s *slot) bool {
 
 // wakeSlid wakes an item that this committee may have to count: a mate has batched some of its reports, or this
 // member alone knows of more holders than the list has.
-func (m *Member) wakeSlid(g Growth, item uint64) {
+func (m *Member) wakeSlid(g role.Growth, item uint64) {
 	known, listed := m.known(item, g.Epoch, math.MaxInt), float64(m.list.Covered(g.Item, g.Epoch))*m.seat.Rules.Rate()
 	wakes := known >= min(m.seat.Sizes().Need, params.FewHolders) && float64(known) > listed
 	for epoch := g.Epoch - 1; epoch <= g.Epoch+1; epoch++ {

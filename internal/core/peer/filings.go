@@ -7,6 +7,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/reporter"
+	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -176,7 +177,7 @@ func (p *Peer) takeSeal(t *term, in incoming) (work params.Work, honest bool) {
 func (p *Peer) takeSignature(t *term, in incoming) (work params.Work, honest bool) {
 	if honest = in.from.Link == p.self || t.seat.Router.IsMate(in.from.Link); honest {
 		for _, liar := range t.member.TakeSignature(in.from.Link, in.Body) {
-			p.ban(offence{kind: wire.Signature, link: liar})
+			p.ban(role.Offence{Kind: wire.Signature, Link: liar})
 		}
 	}
 	return 2 * params.SignatureWork, honest

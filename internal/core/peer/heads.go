@@ -22,20 +22,6 @@ func (p *Peer) takeHeadBallot(t *term, in incoming) (work params.Work, honest bo
 	return 0, t.witness.TakeVotes(in.from.Link, in.Message)
 }
 
-func (p *Peer) tickWitness(t *term) {
-	if t.witness == nil {
-		return
-	}
-	out := t.witness.Tick(p.now, p.heard)
-	p.send(t, out.Messages...)
-	for _, head := range out.Certified {
-		p.publish(t, head)
-	}
-	for _, liar := range out.Liars {
-		p.ban(offence{kind: wire.HeadVotes, link: liar.Link, origin: liar.Origin, carried: liar.Routed})
-	}
-}
-
 // announceClosing tells the next version's neighbours of a closing head at once. They can make no firm head without it.
 func (p *Peer) announceClosing(verified rules.VerifiedUpdate) {
 	u := verified.Update()

@@ -11,6 +11,7 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -24,35 +25,25 @@ type incoming struct {
 	unchecked bool
 }
 
-// An offence is a kind of message from a neighbour. For the kinds that peers carry without
-// checking them, it has the origin too: the liar may be anywhere on the path.
-type offence struct {
-	link, origin roster.ID
-	path         uint16 // of reports
-	kind         wire.Kind
-	// carried tells what came from peer 0 from what has no origin.
-	carried bool
-}
-
-func (in *incoming) offence() offence {
-	o := offence{kind: in.Kind, link: in.from.Link}
+func (in *incoming) offence() role.Offence {
+	o := role.Offence{Kind: in.Kind, Link: in.from.Link}
 	switch in.Kind {
 	case wire.Reports, wire.Retries, wire.Copies:
 		if in.Routed && !in.Detoured {
-			o.carried, o.origin, o.path = true, in.Origin, uint16(in.Path)
+			o.Carried, o.Origin, o.Path = true, in.Origin, uint16(in.Path)
 		}
 	case wire.Receipt, wire.Answer, wire.Head, wire.HeadVotes:
-		o.carried, o.origin = in.Routed, in.Origin
+		o.Carried, o.Origin = in.Routed, in.Origin
 	}
 	if in.unchecked {
-		o.carried, o.origin = true, in.Origin
+		o.Carried, o.Origin = true, in.Origin
 	}
 	return o
 }
 
-func (p *Peer) ban(o offence) {
+func (p *Peer) ban(o role.Offence) {
 	p.counts.bans++
-	if !o.carried || len(p.bans) < params.MaxBans { // A liar can name every peer as an origin.
+	if !o.Carried || len(p.bans) < params.MaxBans { // A liar can name every peer as an origin.
 		p.bans[o] = p.now.Mono + params.Ban
 	}
 }

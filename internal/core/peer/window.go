@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"tallyfold.org/tallyfold/internal/core/member"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/window"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -46,11 +45,7 @@ func (p *Peer) tickKeeper(t *term) {
 		}
 		return
 	}
-	kept := t.keeper.Tick(p.now, p.heard, len(p.terms) == 1)
-	p.send(t, kept.Messages...)
-	for _, growth := range kept.Grown {
-		t.prover.TakeGrowth(p.now, member.Growth(growth))
-	}
+	p.perform(t, t.keeper.Tick(p.now, p.heard, len(p.terms) == 1))
 }
 
 // renew files a late report under today's date, unless that is of no use. It returns false if that must be tried again.

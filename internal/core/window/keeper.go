@@ -12,7 +12,6 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // Member is where fresh reports come from.
@@ -60,20 +59,7 @@ type Keeper struct {
 	shedding         place
 	// Refused counts the reports for which there was no room.
 	Refused uint64
-	out     Output
-}
-
-// Output is what a tick gives.
-type Output struct {
-	Messages []wire.Message
-	// Grown has the items that have a fresh report, and may have enough holders for a proof.
-	Grown []Growth
-}
-
-// Growth is an item, and the epoch of its newest report.
-type Growth struct {
-	Item  evidence.Item
-	Epoch uint64
+	out     role.Output
 }
 
 // NewKeeper returns one that has not caught up.
@@ -105,13 +91,13 @@ func NewKeeper(seat role.Seat, s *Store, m Member, h Holder, random *rand.Rand, 
 func (k *Keeper) firstKept() uint64 { return rules.Before(k.store.oldest, k.seat.Rules.Reach()) }
 
 // Tick does what is due. alone says that the peer serves no other version.
-func (k *Keeper) Tick(now role.Moment, heard func(roster.ID) bool, alone bool) Output {
+func (k *Keeper) Tick(now role.Moment, heard func(roster.ID) bool, alone bool) role.Output {
 	k.takeStored(now)
 	k.takeLate(now)
 	for _, p := range k.partners {
 		if now.Mono >= p.askAt && now.Connected && !now.ClockIsWrong && !k.retired(now) && heard(p.id) {
 			ask, _ := k.ask(now, p)
-			k.out.Messages = append(k.out.Messages, ask)
+			k.out.Send(ask)
 		}
 	}
 	k.judgeCatchUp(now, heard)
@@ -126,9 +112,7 @@ func (k *Keeper) Tick(now role.Moment, heard func(roster.ID) bool, alone bool) O
 			maps.DeleteFunc(p.cursors, func(epoch uint64, _ int) bool { return epoch < first })
 		}
 	}
-	out := k.out
-	k.out = Output{}
-	return out
+	return k.out.Flush()
 }
 
 // retired says that the next version's keeper does the asking now.
@@ -211,7 +195,7 @@ func (k *Keeper) noteGrowth(now role.Moment, item evidence.Item, epoch uint64) {
 		records = k.seat.Sizes().Need // The member may have any number more.
 	}
 	if newest = max(newest, epoch); records >= k.seat.Sizes().Need && now.Open(newest+rules.Hold-1) {
-		k.out.Grown = append(k.out.Grown, Growth{item, newest})
+		k.out.Grown = append(k.out.Grown, role.Growth{Item: item, Epoch: newest})
 	}
 }
 

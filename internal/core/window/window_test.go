@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -191,7 +192,7 @@ func TestOnlyAFreshReportIsProved(t *testing.T) {
 	}
 	w.needCount(item, 5)
 	h.fresh[w.epoch()] = w.net.Reports(item, 1, w.epoch())
-	if grown := h.Tick(w.now(h), w.heard, true).Grown; len(grown) != 1 || grown[0] != (Growth{item, w.epoch()}) {
+	if grown := h.Tick(w.now(h), w.heard, true).Grown; len(grown) != 1 || grown[0] != (role.Growth{Item: item, Epoch: w.epoch()}) {
 		t.Errorf("a new copy made %v grow", grown)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
@@ -21,7 +22,7 @@ type box struct {
 	groups []*group
 	liedTo bool
 	// liars is where it reports the sources of false claims.
-	liars *[]Source
+	liars *[]role.Offence
 }
 
 type group struct {
@@ -33,7 +34,7 @@ type group struct {
 
 type claim struct {
 	rules.Votes
-	source Source
+	source role.Offence
 }
 
 func (w *Witness) newBox(head rules.Name) *box {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -18,7 +19,7 @@ var network = rulestest.New(1000)
 func sums(head rules.Proposal, lyingPaths int, lie func(liars, honest []roster.ID) rules.Votes) *box {
 	b := &box{
 		rules: network.Version, witnesses: network.Signers(head), head: head.Name(),
-		random: rand.New(rand.NewPCG(1, 2)), liars: new([]Source),
+		random: rand.New(rand.NewPCG(1, 2)), liars: new([]role.Offence),
 	}
 	for committee := range network.Layout.Committees() {
 		members := network.Layout.Members(committee)
@@ -27,7 +28,7 @@ func sums(head rules.Proposal, lyingPaths int, lie func(liars, honest []roster.I
 			if path == lyingPaths {
 				told = truth
 			}
-			b.add(committee, claim{told, Source{roster.ID(path), members[path], true}})
+			b.add(committee, claim{told, role.Offence{Link: roster.ID(path), Origin: members[path], Carried: true}})
 		}
 	}
 	return b
@@ -55,7 +56,7 @@ func TestLiarsOnMostPathsStopNoHead(t *testing.T) {
 		if _, err := network.VerifyUpdate(b.witnesses, head.With(votes)); !done || err != nil {
 			t.Errorf("%s: there is no head after %d checks: %v", name, tc.mostChecks, err)
 		}
-		if slices.ContainsFunc(*b.liars, func(s Source) bool { return int(s.Link) >= tc.paths }) {
+		if slices.ContainsFunc(*b.liars, func(s role.Offence) bool { return int(s.Link) >= tc.paths }) {
 			t.Errorf("%s: an honest path is blamed", name)
 		}
 	}

@@ -29,7 +29,7 @@ func (w *Witness) gather(now role.Moment, h *hearing, heard func(roster.ID) bool
 	g, members := h.gathering, w.seat.Rules.Layout.Members(w.seat.Committee())
 	if !g.asked {
 		g.asked, g.askedAt, g.sendAt = true, now.Mono, now.Mono+min(now.RoundTrip+2*now.Slow(params.Tick), params.HeadLife/3)
-		w.send(wire.Message{Kind: wire.Head, Period: h.Period, Body: h.proposed.Body}.ForEach(members)...)
+		w.out.Send(wire.Message{Kind: wire.Head, Period: h.Period, Body: h.proposed.Body}.ForEach(members)...)
 	}
 	awaited := func(id roster.ID) bool { return heard(id) && !g.box.has(int(id)) }
 	if len(g.box.groups) <= g.sent || now.Mono < g.sendAt && slices.ContainsFunc(members, awaited) {
@@ -37,7 +37,7 @@ func (w *Witness) gather(now role.Moment, h *hearing, heard func(roster.ID) bool
 	}
 	if sum, checked := g.box.count(checks, nil); checked && sum.Count() > g.sent {
 		g.sent, g.sendAt = sum.Count(), min(2*now.Mono-g.askedAt, now.Mono+params.HeadLife/3)
-		w.send(Voted(h.name, sum).Along(g.path, w.seat.Self, h.Proposer))
+		w.out.Send(Voted(h.name, sum).Along(g.path, w.seat.Self, h.Proposer))
 	}
 }
 
@@ -55,7 +55,7 @@ func (w *Witness) TakeVotes(from roster.ID, m wire.Message) (honest bool) {
 			if !votes.Fit(b.witnesses) || slices.ContainsFunc(votes.All().Voters(b.witnesses), stranger) {
 				return false
 			}
-			b.add(groupOf(sender), claim{votes, Source{from, m.Origin, m.Routed}})
+			b.add(groupOf(sender), claim{votes, role.Offence{Kind: m.Kind, Link: from, Origin: m.Origin, Carried: m.Routed}})
 		}
 	}
 	return honest

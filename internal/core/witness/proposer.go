@@ -126,7 +126,7 @@ func (w *Witness) ask(now role.Moment, b *ballot, heard func(roster.ID) bool) {
 	layout, witnesses, width := w.seat.Rules.Layout, b.box.witnesses, b.paths
 	b.paths, b.askAt = min(3*width, w.seat.Sizes().Paths), now.Mono+max(now.Mono-b.opened, min(now.Stretch(5*now.RoundTrip), params.Idle))
 	if layout.Meshed() {
-		w.send(b.proposed.ForEach(witnesses.Jurors)...)
+		w.out.Send(b.proposed.ForEach(witnesses.Jurors)...)
 		return
 	}
 	// The first paths are those of the last head's signers, who are up and quick. Liars can be too, so later ones are by chance alone.
@@ -148,7 +148,7 @@ func (w *Witness) ask(now role.Moment, b *ballot, heard func(roster.ID) bool) {
 			}
 		}
 		tried = append(tried, others...)
-		w.send(tried[:min(len(tried), width)]...)
+		w.out.Send(tried[:min(len(tried), width)]...)
 	}
 }
 

@@ -129,7 +129,7 @@ func (w *Witness) attend(now role.Moment, heard func(roster.ID) bool, checks *in
 		if h.vote == nil { // Nor does it ask its mates, or liars could have each member copy junk to all of them.
 			continue
 		}
-		w.send(h.vote.ForEach(h.askers)...)
+		w.out.Send(h.vote.ForEach(h.askers)...)
 		if h.askers = nil; h.gathering != nil {
 			w.gather(now, h, heard, checks)
 		}

@@ -18,7 +18,6 @@ import (
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // MaxBytes bounds the body of either kind of message.
@@ -39,22 +38,7 @@ type Witness struct {
 
 	voter
 	proposer
-	out Output
-}
-
-// Output is what a tick gives.
-type Output struct {
-	Messages []wire.Message
-	// Certified has the heads that this witness has made.
-	Certified []rules.VerifiedUpdate
-	// Liars has the ways by which false votes have come.
-	Liars []Source
-}
-
-// Source is the link on which a message came, and its origin if it is routed. The liar may be anywhere between.
-type Source struct {
-	Link, Origin roster.ID
-	Routed       bool
+	out role.Output
 }
 
 // New returns nil if the peer is no witness.
@@ -68,7 +52,7 @@ func New(seat role.Seat, panels *rules.Panels, book feed.Book, random *rand.Rand
 }
 
 // Tick does what is due. heard says whether a neighbour, or the peer itself, is answering.
-func (w *Witness) Tick(now role.Moment, heard func(roster.ID) bool) Output {
+func (w *Witness) Tick(now role.Moment, heard func(roster.ID) bool) role.Output {
 	v := w.seat.Rules
 	if closed := len(v.Later) > 0 && now.Epoch >= v.Later[0].FromEpoch; closed != w.closed {
 		w.closed, w.closedAt = closed, now.Mono
@@ -87,13 +71,7 @@ func (w *Witness) Tick(now role.Moment, heard func(roster.ID) bool) Output {
 			w.ask(now, b, heard)
 		}
 	}
-	out := w.out
-	w.out = Output{}
-	return out
-}
-
-func (w *Witness) send(messages ...wire.Message) {
-	w.out.Messages = append(w.out.Messages, messages...)
+	return w.out.Flush()
 }
 
 // wants says whether heads of some kind are of use now.
