@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
@@ -116,10 +118,7 @@ func (m *Member) seal(now role.Moment, epoch uint64, debts []debt, patient bool)
 	m.own = slices.DeleteFunc(m.own, func(s *ownSeal) bool { return s.life.Over(now) })
 	debts = slices.DeleteFunc(debts, func(d debt) bool { return len(d.paths) == 0 })
 	for some := range slices.Chunk(debts, rules.MaxSealBatches) {
-		batches := make([]*rules.Batch, len(some))
-		for i, d := range some {
-			batches[i] = d.batch
-		}
+		batches := lo.Map(some, func(d debt, _ int) *rules.Batch { return d.batch })
 		s := &ownSeal{Seal: rules.NewSeal(batches...), epoch: epoch, debts: some, life: m.sealLife(now), lateAt: now.Mono + params.LateSeal}
 		s.Patient, m.own = patient, append(m.own, s)
 		m.batching.Spend(now.Mono, sealPrice(len(some)))

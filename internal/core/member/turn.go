@@ -9,6 +9,8 @@ import (
 	"sort"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
@@ -232,13 +234,8 @@ func (m *Member) AwaitsBatches(now role.Moment) bool {
 }
 
 // mates counts those that are heard, and of which something is true.
-func (m *Member) mates(are func(roster.ID) bool) (count int) {
-	for _, mate := range m.seat.Router.Mates {
-		if m.heard(mate) && are(mate) {
-			count++
-		}
-	}
-	return count
+func (m *Member) mates(are func(roster.ID) bool) int {
+	return lo.CountBy(m.seat.Router.Mates, func(mate roster.ID) bool { return m.heard(mate) && are(mate) })
 }
 
 // takeTurn batches the reports that need it, and seals all the batches for which the member owes receipts.
@@ -277,11 +274,7 @@ func (m *Member) takeTurn(now role.Moment) {
 
 // withoutForgeries verifies what the member is about to batch. For most reports, nobody else in the committee ever does.
 func (m *Member) withoutForgeries(epoch uint64, arrivals []arrival) []arrival {
-	h := hearsay{epoch, make([]evidence.Report, len(arrivals))}
-	for i, a := range arrivals {
-		h.reports[i] = a.report
-	}
-	left := m.verified(h)
+	left := m.verified(hearsay{epoch, lo.Map(arrivals, func(a arrival, _ int) evidence.Report { return a.report })})
 	return slices.DeleteFunc(arrivals, func(a arrival) bool {
 		if len(left) == 0 || !left[0].Equal(a.report) {
 			m.distrust(a.from.Link, a.from.Seat)

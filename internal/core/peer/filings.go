@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/reporter"
@@ -128,10 +130,7 @@ func (p *Peer) tickFilings(t *term) {
 }
 
 func (p *Peer) checkFilings(t *term, u *pile) {
-	filings := make([]rules.Filing, len(u.filings))
-	for i := range filings {
-		filings[i] = u.filings[i].Filing
-	}
+	filings := lo.Map(u.filings, func(f filing, _ int) rules.Filing { return f.Filing })
 	for i, verdict := range t.rules.VerifyFilings(filings, t.member.Knows) {
 		if f := &u.filings[i]; !p.endFiling(t, f, verdict) {
 			p.ban(f.in.offence())

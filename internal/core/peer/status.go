@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -78,13 +80,11 @@ func (p *Peer) Status(now clock.Time) Status {
 		s.Counters["received_bytes_"+kind.String()] = p.counts.receivedBytes[kind]
 	}
 	for _, id := range s.Neighbours {
-		if p.links.IsUp(id) {
-			s.Linked++
-		}
 		if !p.heard(id) {
 			s.Silent = append(s.Silent, id)
 		}
 	}
+	s.Linked = lo.CountBy(s.Neighbours, p.links.IsUp)
 	s.HeldBack = p.heldBack()
 	s.Pace, s.Tempo = math.Round(10*p.now.Pace.PerSecond())/10, math.Round(10*p.now.Tempo)/10
 	if own.seated() {

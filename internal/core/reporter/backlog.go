@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -59,25 +61,11 @@ func (r *Reporter) CountBacklog(now role.Moment) (expired uint64) {
 			b.heldBack = min(b.ready.Len()+b.surplus.Len(), len(b.pending))
 		case b.heldBack > 0:
 			b.heldBack = 0
-			expired += b.unsent()
+			expired += uint64(len(b.pending) - lo.CountBy(lo.Values(b.pending), (*attempt).sent))
 		}
 	}
 	return expired
 }
 
-func (b *book) unsent() (reports uint64) {
-	for _, a := range b.pending {
-		if !a.sent() {
-			reports++
-		}
-	}
-	return reports
-}
-
 // HeldBack returns how many reports the last tick left waiting for the pace.
-func (r *Reporter) HeldBack() (reports int) {
-	for _, b := range r.books {
-		reports += b.heldBack
-	}
-	return reports
-}
+func (r *Reporter) HeldBack() int { return lo.SumBy(r.books, func(b *book) int { return b.heldBack }) }

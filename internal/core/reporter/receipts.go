@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
@@ -136,10 +138,7 @@ func (r *Reporter) check(now role.Moment, receipts []rules.Receipt, blames ...fu
 }
 
 func (r *Reporter) settle(receipt rules.Receipt, ref store.Ref) {
-	signers := make([]roster.ID, len(receipt.Signatures))
-	for i, signature := range receipt.Signatures {
-		signers[i] = signature.Member
-	}
+	signers := lo.Map(receipt.Signatures, func(s rules.Signature, _ int) roster.ID { return s.Member })
 	for a, choice := range r.ends(receipt) {
 		a.end()
 		for earlier := range choice + 1 {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -40,7 +42,7 @@ func (ls *Links) Load(now time.Duration, neighbours []roster.ID) Load {
 	return Load{
 		Most: highest(heard, most, word), Few: highest(heard, len(heard)*3/4+1, word),
 		Tempo:     highest(heard, most, func(l *link) flow.TempoWord { return l.tempo }),
-		Full:      count(heard, func(l *link) bool { return now < l.window.fullUntil }) >= most,
+		Full:      lo.CountBy(heard, func(l *link) bool { return now < l.window.fullUntil }) >= most,
 		Strain:    float64(highest(heard, most, func(l *link) time.Duration { return l.delay() })) / float64(ls.slowEcho()),
 		RoundTrip: highest(heard, most, (*link).roundTrip),
 	}

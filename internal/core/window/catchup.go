@@ -3,6 +3,8 @@ package window
 import (
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -24,11 +26,11 @@ func (k *Keeper) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
 		return
 	}
 	// Liars can be the first to answer, so it waits for all who are still serving it. But they can do that without end.
-	awaited := count(k.partners, func(p *partner) bool {
+	awaited := lo.CountBy(k.partners, func(p *partner) bool {
 		return !k.isLevel(p) && (heard(p.id) || !k.store.whole) && now.Mono < max(k.behindAt, p.answered)+params.Lag
 	})
 	mates, others := k.partners[:len(k.seat.Router.Mates)], k.partners[len(k.seat.Router.Mates):]
-	fetched := k.enough(now, mates) && count(others, k.vouches) >= len(others)/3 || count(k.partners, k.isLevel) == len(k.partners)
+	fetched := k.enough(now, mates) && lo.CountBy(others, k.vouches) >= len(others)/3 || lo.CountBy(k.partners, k.isLevel) == len(k.partners)
 	expired := waited > time.Duration(k.seat.Rules.Reach()+keptEpochs)*k.seat.EpochLength()
 	if fetched && (awaited == 0 || waited > patience) || expired {
 		k.caughtUp, k.levelIn, k.roundAt, k.roundIn = true, min(max(k.levelIn, k.roundIn), now.Epoch), now.Mono, now.Epoch
@@ -68,14 +70,5 @@ func (k *Keeper) enough(now role.Moment, mates []*partner) bool {
 	for _, p := range mates {
 		weigh(p.id, k.vouches(p))
 	}
-	return whole > 0 && 2*whole >= size || count(mates, k.isLevel) == len(mates)
-}
-
-func count(partners []*partner, is func(*partner) bool) (n int) {
-	for _, p := range partners {
-		if is(p) {
-			n++
-		}
-	}
-	return n
+	return whole > 0 && 2*whole >= size || lo.CountBy(mates, k.isLevel) == len(mates)
 }

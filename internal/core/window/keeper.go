@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -230,7 +232,7 @@ func (k *Keeper) shed(now role.Moment) {
 	if next.epoch > last || !k.caughtUp || now.Mono < k.behindAt+k.seat.EpochLength() || k.store.disk.Behind() {
 		return
 	}
-	if 2*count(k.partners, func(p *partner) bool { return p.satisfied }) <= len(k.partners) {
+	if 2*lo.CountBy(k.partners, func(p *partner) bool { return p.satisfied }) <= len(k.partners) {
 		return
 	}
 	if next.epoch < k.firstKept() {

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -47,10 +49,7 @@ type partner struct {
 }
 
 func (k *Keeper) partner(id roster.ID) *partner {
-	if i := slices.IndexFunc(k.partners, func(p *partner) bool { return p.id == id }); i >= 0 {
-		return k.partners[i]
-	}
-	return nil
+	return lo.FindOrElse(k.partners, nil, func(p *partner) bool { return p.id == id })
 }
 
 // settled returns the epochs that are due, but for those whose reports are still fresh. Those are on their way to the member.
