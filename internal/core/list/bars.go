@@ -18,11 +18,7 @@ func (l *List) SetBars(b rules.Bars) {
 }
 
 // Bars tells the popular entries from those that are only reported. It must be read after the entries are.
-func (l *List) Bars() rules.Bars {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.bars
-}
+func (l *List) Bars() rules.Bars { return read(l, &l.bars) }
 
 // Flags says whether an entry would change its item's status, or keep it from expiring with the oldest epoch.
 func (l *List) Flags(e Entry) bool {

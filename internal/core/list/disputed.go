@@ -7,12 +7,6 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// disputes is the items of entries that may be true, but are kept off the list for now. Each has the latest epoch of such an entry.
-type disputes struct {
-	// open has those that are not listed from that epoch on. all keeps the others too, for a reader that looked before they were.
-	open, all map[evidence.Item]uint64
-}
-
 // Dispute puts the items of some entries in doubt, until they are listed or those entries would have expired.
 func (l *List) Dispute(entries ...Entry) {
 	l.mu.Lock()
@@ -23,7 +17,8 @@ func (l *List) Dispute(entries ...Entry) {
 func (l *List) dispute(entries []Entry) {
 	for _, e := range entries {
 		if _, listed := l.best(keyOf(e.Item), e.CountedIn); !listed && e.CountedIn >= l.oldest {
-			l.disputes.add(e)
+			l.disputed[e.Item] = max(l.disputed[e.Item], e.CountedIn)
+			l.stillDisputed[e.Item] = max(l.stillDisputed[e.Item], e.CountedIn)
 		}
 	}
 }
@@ -56,37 +51,17 @@ func (l *List) Withdraw(entries []Entry, others *List) {
 	l.dispute(entries)
 }
 
-func (d *disputes) add(e Entry) {
-	if d.all == nil {
-		d.open, d.all = map[evidence.Item]uint64{}, map[evidence.Item]uint64{}
-	}
-	d.open[e.Item], d.all[e.Item] = max(d.open[e.Item], e.CountedIn), max(d.all[e.Item], e.CountedIn)
-}
-
-// close is for an entry that has been listed.
-func (d *disputes) close(e Entry) {
-	if epoch, open := d.open[e.Item]; open && epoch <= e.CountedIn {
-		delete(d.open, e.Item)
-	}
-}
-
-func (d *disputes) expire(before uint64) {
-	expired := func(_ evidence.Item, epoch uint64) bool { return epoch < before }
-	maps.DeleteFunc(d.open, expired)
-	maps.DeleteFunc(d.all, expired)
-}
-
-func (l *List) disputed(item evidence.Item) bool {
+func (l *List) isDisputed(item evidence.Item) bool {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	_, found := l.disputes.all[item]
+	_, found := l.disputed[item]
 	return found
 }
 
 // Withdrawn says whether an item is disputed, and not listed.
 func (l *List) Withdrawn(item evidence.Item) bool {
 	_, listed := l.Lookup(item)
-	return !listed && l.disputed(item)
+	return !listed && l.isDisputed(item)
 }
 
 // with returns a copy of a table in which some items have lower counts, or none.

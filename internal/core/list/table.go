@@ -78,6 +78,11 @@ func (t *table) find(k key) *slot {
 	}
 }
 
+// entry returns an item's, which has a count of 0 if the table lacks it.
+func (t *table) entry(k key) Entry {
+	return Entry{Item: k.item, Count: t.find(k).count(), CountedIn: t.epoch}
+}
+
 // raise makes an item's count at least the given one, which is positive. It
 // returns the table's own copy of the item.
 func (t *table) raise(k key, count int) evidence.Item {
