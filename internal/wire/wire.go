@@ -119,6 +119,11 @@ func (m Message) Through(via roster.ID) Message {
 	return m
 }
 
+// Reply returns a message that goes back the way by which this one was routed.
+func (m Message) Reply(kind Kind, body []byte) Message {
+	return Message{Kind: kind, Period: m.Period, Body: body, Via: m.Via, Detoured: m.Detoured}.Along(m.Path, m.To, m.Origin)
+}
+
 // ForEach returns a copy of the message for each of some neighbours.
 func (m Message) ForEach(to []roster.ID) []Message {
 	copies := make([]Message, len(to))

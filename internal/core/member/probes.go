@@ -29,8 +29,7 @@ func (m *Member) TakeProbe(probe wire.Message) (out []wire.Message, work params.
 		}
 	}
 	if missing.Ages != 0 || len(missing.Terms) > 0 {
-		answer := wire.Message{Kind: wire.Missing, Period: probe.Period, Body: missing.Pack(), Via: probe.Via, Detoured: probe.Detoured}
-		out = append(out, answer.Along(probe.Path, m.seat.Self, probe.Origin))
+		out = append(out, probe.Reply(wire.Missing, missing.Pack()))
 	}
 	const terms = 1024 // in the time of one message
 	return out, params.MessageWork * params.Work(looked/terms)

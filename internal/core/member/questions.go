@@ -79,15 +79,9 @@ func (m *Member) show(q question, holders []Holder) (out []wire.Message) {
 	const reportsInAPart = params.MaxCarriedBytes / evidence.MaxReportBytes
 	parts := slices.Collect(slices.Chunk(m.Reports(q.Item, holders[:min(len(holders), params.MaxAnswerReports)]), reportsInAPart))
 	for i := range parts {
-		out = append(out, m.reply(q, inquiry.Answer{Question: q.Question, Reports: parts[(i+q.came.Path)%len(parts)]}))
+		out = append(out, q.came.Reply(wire.Answer, inquiry.Answer{Question: q.Question, Reports: parts[(i+q.came.Path)%len(parts)]}.Pack()))
 	}
 	return out
-}
-
-// reply sends an answer back the way that its question came.
-func (m *Member) reply(q question, a inquiry.Answer) wire.Message {
-	reply := wire.Message{Kind: wire.Answer, Period: q.came.Period, Via: q.came.Via, Detoured: q.came.Detoured, Body: a.Pack()}
-	return reply.Along(q.came.Path, m.seat.Self, q.came.Origin)
 }
 
 func (q question) expired(now role.Moment) bool { return now.Mono > q.at+params.QuestionLife }
@@ -164,6 +158,7 @@ func (m *Member) signCount(q question) (work int) {
 	}
 	count, read := m.countWithOtherSeats(q.Item, q.came.Epoch, holders)
 	body := rules.TallyBody(q.Nonce, m.seat.Rules.Period(q.came.Epoch), count, q.Item)
-	m.send(m.reply(q, inquiry.Answer{Question: q.Question, Count: count, Signature: m.seat.Rules.Network.Sign(m.seat.Key, rules.TallyDomain, body)}))
+	answer := inquiry.Answer{Question: q.Question, Count: count, Signature: m.seat.Rules.Network.Sign(m.seat.Key, rules.TallyDomain, body)}
+	m.send(q.came.Reply(wire.Answer, answer.Pack()))
 	return work + read
 }
