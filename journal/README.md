@@ -180,6 +180,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | | Open |
 |---|---|
 | A60 | [A long cut leaves nodes in doubt](bugs/a-long-cut-leaves-nodes-in-doubt.md) |
+| A130 | [Liars who hold a committee slow its tempo](bugs/liars-slow-a-committees-tempo.md) |
 | K7 | [Pausing half of a jury made every peer stale](bugs/half-a-jury-stopped-the-network.md) |
 | L130 | [Full machines list little](bugs/full-machines-list-little.md) |
 | M88 | [Edited spam escapes more often than our targets allow](bugs/edited-spam-escapes-more-often.md) |

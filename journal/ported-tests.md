@@ -103,4 +103,5 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `ambush.TestATwinRecountsOnlyWhatItsHomeHasNot` | a twin spares the jury while its home proves, and recounts when it stops | The same scene and deadline. It now counts the twin's offers too, as its members may serve only themselves before the count is listed. `TestATwinsRecountReachesJurorsWhoKeepNoneOfItsReports` requires the proof itself to travel | read: yes, the two together. Alone it is stricter while the home proves, and weaker once that stops |
 | the planted bug "a reporter trusts its signers' disks" | caught by `sim.TestAReportOutlivesItsSignersDisks` | That was by luck of timing, which `b9657f58` ended though it changed only jurors. `ambush.TestASavedReportOutlivesItsOnlyHonestSignersDisk` now stages the case, and catches the same bug. The simulation is unchanged | read: yes, with the new scene; the simulation alone is **weaker** than it was |
 | `node.TestPyzorsReportIsInTheLogWhenItIsAnswered` | as named | It searched the files' bytes, and the ring can split a digest between sectors. It now replays a copy of the log | read: yes, and stricter |
-| the mark of `sim.TestABurstBeyondTheHardwareIsListed` | P12 fails for its own reason | The test is unchanged. The first violations that it prints are now of late listings, so the mark takes either wording of `listed` | not yet read |
+| the mark of `sim.TestABurstBeyondTheHardwareIsListed` | P12 fails for its own reason | The test is unchanged. The first violations that it prints are now of late listings, so the mark takes either wording of `listed` | read: it was **weaker.** That wording is of items that were listed in time, so the mark could have outlived the bug. The test now also counts the items that are never listed, 5,634 of 9,000, and the mark takes only that |
+| `sim.TestARosterChangeMakesNoBurstOfWork` | as named | It skips under `-short`, and so under the race detector | read: yes. CI's job `sim` runs it whole, and the detector still has the other simulations of roster changes and `e2e/rosterchange` |

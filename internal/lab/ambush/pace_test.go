@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -54,5 +57,41 @@ func TestLiarsWhoAreMostOfARelaysMatesDoNotSetItsPace(t *testing.T) {
 	})
 	if s := w.status(relay); s.HeldBack > 0 {
 		t.Errorf("a relay with 200 fingerprints a second has a pace of %.0f, and holds %d back", s.Pace, s.HeldBack)
+	}
+}
+
+// lateHome returns a town in which liars hold committee 0, and all that they send comes 2 s late.
+func lateHome(t *testing.T) (w *world, liars []roster.ID) {
+	w = emptyTown(t, 24, 10*time.Second)
+	w.restart(w.Roster.IDs()...)
+	w.awaitTheStart()
+	liars = w.Layout.Members(0)[:8]
+	w.wantAThirdAtMost(liars)
+	w.Delay(2*time.Second, scene.From(liars...))
+	w.run(2 * w.Genesis.Epoch)
+	return w, liars
+}
+
+func TestLiarsWhoHoldACommitteeDoNotPressItsMembers(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "A130", `has a tempo of`) {
+		return
+	}
+	w, liars := lateHome(t)
+	for _, id := range w.others(16, liars) {
+		if tempo := w.status(id).Tempo; tempo > params.PressedTempo {
+			t.Errorf("idle member %d has a tempo of %.1f", id, tempo)
+		}
+	}
+}
+
+func TestLiarsWhoEchoLateKeepNoCountOfTheirCommitteeLow(t *testing.T) {
+	t.Parallel()
+	w, liars := lateHome(t)
+	item, holders := w.item(evidence.Stamp, 0), w.others(12, liars)
+	w.bury(item, liars)
+	for _, held := range []int{4, 6, 12} {
+		w.deliver(item, holders[:held]...)
+		w.await("the count", 2*w.Genesis.Epoch, func() bool { return 4*w.count(item) >= 3*held })
 	}
 }

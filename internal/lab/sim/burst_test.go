@@ -78,7 +78,7 @@ func TestABurstBeyondTheHardwareIsListed(t *testing.T) {
 		t.Skip("it takes some seconds")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "P12", `it was not listed at|it was listed, but did not begin an unbroken epoch`) {
+	if knownbug.Open(t, "P12", `items were never listed`) {
 		return
 	}
 	const nodes, perSecond, seconds = 8, 1500, 6
@@ -88,5 +88,8 @@ func TestABurstBeyondTheHardwareIsListed(t *testing.T) {
 	for i := range perSecond * seconds {
 		hs.add(trace.Line{T: 1 + float64(i)/perSecond, Deliver: fmt.Sprintf("%032x", i), To: random.Perm(nodes)[:5]})
 	}
-	hs.run(t)
+	// Only the first violations are printed, and those may be of items that were listed in time.
+	if _, s := hs.run(t); s.NeverListed > 0 {
+		t.Errorf("%d items were never listed", s.NeverListed)
+	}
 }
