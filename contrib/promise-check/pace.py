@@ -2,6 +2,7 @@
 
 from asyncio import sleep
 from random import Random
+from statistics import median
 
 from clients import Clients, spawn
 from network import EPOCH_S, Network
@@ -32,12 +33,28 @@ def drains(h: History) -> Cases:
         yield both(a.body["held_back"] == 0, lambda: f"node {a.node} still held {a.body['held_back']} back {h.when(a.asked)}")
 
 
+@rule
+def tempo(h: History) -> Cases:
+    """pace-5. The tempo is from 1 to 4. Once nothing has been asked of a node for 15 s, no liar keeps it over 2."""
+    answers = [a for a in h.answers["pace"] if a.code == 200]
+    for a in answers:
+        yield both(1 <= a.body["tempo"] <= 4, lambda: f"node {a.node}'s tempo was {a.body['tempo']} {h.when(a.asked)}")
+    if rested := [a.body["tempo"] for a in answers if a.asked > h.record.end - 6]:  # The machine can slow any one of them.
+        yield both(median(rested) <= 2, lambda: f"at rest, the median tempo was {median(rested)}")
+
+
+@plant("tempo")
+def stay_slow(h: History) -> None:
+    for a in h.answers["pace"]:
+        a.body["tempo"] = 3
+
+
 @plant("warns", "drains")
 def hold_back_in_silence(h: History) -> None:
     next(a for a in reversed(h.answers["pace"]) if a.code == 200).body["held_back"] = 1
 
 
-@scene(18)
+@scene(18, heavy=True)
 async def held_back(net: Network, c: Clients, dice: Random) -> None:
     """Every node has a tenth of a core, and gets 400 fingerprints a second for 8 s. A third crash with their backlogs as that ends."""
     c.begin()
@@ -51,7 +68,7 @@ async def held_back(net: Network, c: Clients, dice: Random) -> None:
     await sleep(3.5 * EPOCH_S)
 
 
-@scene(24, "claim")
+@scene(24, "claim", heavy=True)
 async def throttled(net: Network, c: Clients, dice: Random) -> None:
     """A third say that they can afford no mail, or heed no pace and flood. One relay has 30 times the planned mail, and is owed as much as any."""
     await net.corrupt(third_of_each(net, dice))

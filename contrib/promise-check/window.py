@@ -243,7 +243,7 @@ async def slow_mail(net: Network, c: Clients, dice: Random) -> None:
     await sleep(5 * EPOCH_S)
 
 
-@scene(36, "stamp", window_s=WINDOW_S)
+@scene(36, "stamp", window_s=WINDOW_S, heavy=True)
 async def slow_liars(net: Network, c: Clients, dice: Random) -> None:
     """A third bury, frame, and say that they have lost nothing and have nothing. Two versions move the window, and disks are wiped as each begins."""
     def bury_or_frame(item: str, holders: set[int]) -> None:
