@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -14,10 +15,15 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/sim"
+	"tallyfold.org/tallyfold/internal/node/thrift"
 )
 
-// soakGCPercent trades memory for speed: each run is small, and makes much garbage.
-const soakGCPercent = 400
+const (
+	// soakGCPercent trades memory for speed: each run is small, and makes much garbage.
+	soakGCPercent = 400
+	// seedBytes is about the heap that one run then takes.
+	seedBytes = 256 << 20
+)
 
 func soakCommand() *cobra.Command {
 	var from, seeds, replay uint64
@@ -51,6 +57,7 @@ and juries, and whether its hardware is slow or starved. docs/simulator.md has t
 				defer cancel()
 			}
 			debug.SetGCPercent(soakGCPercent)
+			thrift.UseHugePages(int(min(seeds, uint64(runtime.GOMAXPROCS(0)))) * seedBytes)
 			totals := &soakTotals{out: cmd.OutOrStdout(), command: command, began: time.Now(), checked: map[check.Key]int{}, violations: map[check.Key]int{}}
 			sim.Soak(ctx, from, seeds, run, totals.add, totals.stopped)
 			return errors.Join(totals.conclude(), context.Cause(cmd.Context()))

@@ -10,7 +10,8 @@ import (
 // Slacken does nothing: only Linux has timer slack.
 func Slacken() {}
 
-func useHugePages() {}
+// UseHugePages does nothing here.
+func UseHugePages(int) {}
 
 // A Ticker uses Go's own timers.
 type Ticker struct{}

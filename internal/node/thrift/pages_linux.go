@@ -9,16 +9,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	pageBytes = 2 << 20
-	// hugeBytes is about the heap of a node among 1,000.
-	hugeBytes = 12 * pageBytes
-)
+const pageBytes = 2 << 20
 
-// useHugePages has the program and the start of the heap come in pages of 2 MiB. A node wakes with no address
+// UseHugePages has the program and so much of the heap come in pages of 2 MiB. A node wakes with no address
 // translations left, and in a virtual machine those are dear. It is all advice, which a kernel may refuse.
-func useHugePages() {
-	_ = unix.Madvise(make([]byte, hugeBytes), unix.MADV_HUGEPAGE)
+func UseHugePages(heapBytes int) {
+	var parts [][]byte // Go would clear the whole of one block if its first page had been used.
+	for range heapBytes / hugeBytes {
+		parts = append(parts, make([]byte, hugeBytes))
+	}
+	for _, part := range parts {
+		_ = unix.Madvise(part, unix.MADV_HUGEPAGE)
+	}
 	runtime.GC()
 	maps, _ := os.ReadFile("/proc/self/maps")
 	var from, to uintptr

@@ -19,6 +19,8 @@ const (
 	memoryBytes = 1600 << 20
 	// leastGarbageBytes may gather between collections. A small heap would otherwise be collected several times a second.
 	leastGarbageBytes = 12 << 20
+	// hugeBytes is about the heap of a node among 1,000.
+	hugeBytes = 24 << 20
 
 	// A node that uses over busyCores gets all of the machine's, until it has used under half of that for calmFor.
 	// Otherwise it has one thread, as more would spend their time looking for work.
@@ -40,7 +42,7 @@ func Start() {
 		runtime.GOMAXPROCS(1)
 		go fitThreads()
 	}
-	useHugePages()
+	UseHugePages(hugeBytes)
 }
 
 // paceCollector runs again after each collection.
