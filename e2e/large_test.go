@@ -161,12 +161,11 @@ func (n largeNode) stop(after string) {
 func (n largeNode) await(what string, done func(client.Status) bool) (s client.Status) {
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		s, _ = n.Status(n.t.Context()) // It has no epoch, or is not up yet.
-		cpu, resident, err := meter.Process(n.cmd.Process.Pid)
+		_, resident, err := meter.Process(n.cmd.Process.Pid)
 		if must(n.t, err); int(resident) > n.budget {
 			n.t.Fatalf("%d MiB resident while waiting for %s", resident>>20, what)
 		}
 		if done(s) {
-			n.t.Logf("%s: %d neighbours, %d MiB resident, %v of CPU", what, len(s.Neighbours), resident>>20, cpu)
 			return s
 		}
 	}

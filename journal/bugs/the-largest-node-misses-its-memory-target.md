@@ -21,4 +21,15 @@ A start takes 0.7 s, where it took 0.6. The kernel's cache still holds the file 
 Not taken: reading from the stored version itself, which an operator can overwrite, and which goes out of date; and mapping the file, whose pages count as resident once touched, and which Go's collector cannot unmap safely.
 The milter, the authority and the commands still hold a roster in memory.
 
+**It crept back.** At `5c2b403c` the full node peaked at 101 to 111 MiB in five runs, and then failed its test in CI. We had seen the thin margin, and left it.
+Of 57 MB live, 12 were records made only to hold one flag for a lone report. Each row adds to the one before: ten runs, two to three cores, on an overloaded machine.
+
+| | peak (MiB) |
+|---|--:|
+| garbage of half the scanned heap, not all of it | 98 to 111; again, 99 to 104 |
+| that flag as a bit of the item's first slot | 87 to 100 |
+
+We had expected the first to do. But what is allocated during a collection stays, and pages that are half empty do too.
+The other test peaked at 90 MiB once, and otherwise at 57 to 70. Reading the file made 830 MB of garbage; with half of that, ten runs peaked at 67 at most.
+
 **Found by** a review of changed tests.

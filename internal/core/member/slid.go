@@ -13,11 +13,7 @@ import (
 
 // rests says whether Copies of a slot's item need no batch.
 func (m *Member) rests(epoch uint64, s *slot) bool {
-	if s.choice < rules.Keepers {
-		return false
-	}
-	_, c := m.indexes[epoch].find(s.item)
-	return c == nil || !c.awake
+	return s.choice >= rules.Keepers && !m.indexes[epoch].first(s.item).is(awake)
 }
 
 // wakeSlid wakes an item that this committee may have to count: a mate has batched some of its reports, or this
@@ -33,7 +29,7 @@ func (m *Member) wakeSlid(g role.Growth, item uint64) {
 	for epoch := g.Epoch - 1; epoch <= g.Epoch+1 && wakes; epoch++ {
 		x := m.indexes[epoch]
 		for s := range x.of(item) {
-			if x.crowdOf(item).awake = true; !s.is(inBatch) {
+			if x.first(item).marks |= awake; !s.is(inBatch) {
 				x.leftovers = append(x.leftovers, s)
 			}
 		}

@@ -81,7 +81,8 @@ func (s *records) from(at int) string {
 		}
 		length = readAhead
 	}
-	b := make([]byte, min(length, s.size-at))
+	var space [readAhead]byte
+	b := space[:min(length, s.size-at)]
 	if _, err := s.file.ReadAt(b, int64(at)); err != nil {
 		panic(fmt.Errorf("the disk has lost the roster's members: %w", err))
 	}

@@ -59,7 +59,7 @@ func paceCollector(was int) {
 // garbagePercent allows garbage by what a collection costs, which is the bytes that have pointers. A roster or an index has none.
 func garbagePercent(liveBytes, scannedBytes uint64) int {
 	const least, most, step = 10, 300, 10
-	garbage := max(leastGarbageBytes, min(liveBytes, scannedBytes))
+	garbage := max(leastGarbageBytes, min(liveBytes, scannedBytes)/2)
 	return int(min(max(least, 100*garbage/max(1, liveBytes)/step*step), most))
 }
 

@@ -14,7 +14,7 @@ func TestGarbageFollowsWhatACollectionCosts(t *testing.T) {
 		{"before the first collection", 0, 0, 300},
 		{"a small node", 6, 3, 200},
 		{"a large roster", 70, 2, 10},
-		{"many pointers", 200, 250, 100},
+		{"many pointers", 200, 250, 50},
 		{"a full index", 1200, 20, 10},
 	} {
 		if got := garbagePercent(c.liveMiB<<20, c.scannedMiB<<20); got != c.want {
