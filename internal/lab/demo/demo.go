@@ -75,7 +75,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	out.say("Ready in %.1f s. Each relay now gets ordinary mail, %d messages a second on average.", time.Since(began).Seconds(), workload.DefaultRate)
 	out.say("Watch them live, and take the controls, at %s\n", out.paint(bold, v.url()))
 	out.say("The evidence here is stamps: a gateway that all relays trust signs each delivery, so liars")
-	out.say("cannot make one up. A new network uses stamps by default; claims are the relays' word alone.\n")
+	out.say("cannot make one up. By default a new network uses claims, the relays' word alone.\n")
 	out.say("The thresholds are raised for so small a network: popular means %.0f%% of the relays,", 100*mail.Header.Popular)
 	out.say("not 0.5%%. A listing takes %d holders, as it does among 1,000 relays.\n", s.threshold)
 
