@@ -38,7 +38,7 @@ every core. A seed fails if it breaks a promise or a peer panics. One seed need
 not test every promise, but together they must.
 
 The seed also draws the kind of network: its scheme, whether it samples, its hops
-and juries, and whether its hardware is slow or starved. docs/simulator.md has the shares.`,
+and juries, and whether its hardware is slow or starved.`,
 		Example: "  tallylab soak --seeds 200\n  tallylab soak --replay 137 --out seed-137",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

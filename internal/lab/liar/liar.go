@@ -3,7 +3,7 @@
 // A liar wraps an honest peer, its core, which keeps up its links and its
 // appearances. It rewrites what the core hears and says, and forges more with
 // the keys of all liars. Until an attack names it, it changes nothing.
-// docs/lab.md describes each attack, and kinds.go is where each kind of message meets them.
+// Package trace names each attack, and kinds.go is where each kind of message meets them.
 //
 // Liars never deceive each other, and send forgeries only on ways that lead to no liar. So
 // nearly every report and proof that a liar hears is true, and it checks none itself.

@@ -5,7 +5,7 @@
 // or on a link's path, so no key can give away a one-time code.
 //
 // Relays count together only if they agree on every rule here, so a change to one needs a new Version.
-// docs/keys.md has the recipe in full, and what a sender who knows it can do.
+// docs/keys.md explains the recipe, and what a sender who knows it can do.
 package fingerprint
 
 import (
