@@ -2,6 +2,7 @@
 
 One file for each decision: the problem, the options with their numbers, the choice, and what went wrong.
 An entry says what we knew then, and is not brought up to date. This page says which conclusions still stand.
+Where an entry sends you to the manual for a timer or a rare case, read that page as it was at commit `5c2b403c`.
 The testers and reviewers that entries name were models. Nobody outside the project has reviewed it.
 
 Tallyfold has had three designs:
@@ -31,7 +32,6 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [hosted-liars](hosted-liars.md) | many liars in one process cost a quarter less, and attack as hard |
 | [write-convoy](write-convoy.md) | why syncs take seconds on a full machine, a thread for them that did not help, and the ring |
 | [beat](beat.md) | one juror leads, and proposes once in 400 ms |
-| [panel](panel.md) | less gossip among jurors; a panel for recounts, since removed |
 | [narrow-jury](narrow-jury.md) | half of a jury does its work, while it has votes to spare |
 | [jurys-ceiling](jurys-ceiling.md) | a jury that begins narrow, and does no more in a stall; six faults of our own on the way |
 | [one-certificate](one-certificate.md) | listings carry the pulse and ready recounts; the beat of several juries |
@@ -69,7 +69,6 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [silent-links](silent-links.md) | recovering from a cut on any kernel, and telling slow from dead |
 | [storage](storage.md) | the log |
 | [stored-formats](stored-formats.md) | one file of marks in each folder; golden folders of a release; what opens of protocol 2's |
-| [runtime-tricks](runtime-tricks.md) | leaving the Go runtime alone (since undone), and taking mail whatever the state of the network |
 | [thrift](thrift.md) | what timer slack, a kernel timer, huge pages, syncs on demand and batches by key gain |
 | [the way from socket to socket](cold-path.md) | the roofline of frames, syncs and calls; lent frames and short headers; our own TLS records, and what else lost |
 | [a crowded machine's tick](crowded-machine.md) | a node that waits for a core ticks half as often, and shares its syncs |
@@ -91,7 +90,8 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [promise-check-of-protocol-6](promise-check-of-protocol-6.md), [promise-check-to-958722a](promise-check-to-958722a.md) | every run of the checks from outside, and what each found |
 | [two-unexplained-failures](two-unexplained-failures.md) | a small jury that liars held, and a scene whose cores were full |
 | [what-checks-each-promise](what-checks-each-promise.md) | the promises beside their tests |
-| [outside-check](outside-check.md) | a second check, by someone who had read neither the node nor the checker |
+| [ported-tests](ported-tests.md) | each fault test that was renamed, restaged or removed |
+| [outside-check](outside-check.md) | a second check, by a model that had read neither the node nor the checker |
 | [liars-second](liars-second.md), [attacked](attacked.md) | attacks on the second protocol. Some that they call open have since been closed: [security.md](../docs/security.md#6-what-is-not-stopped) has the rest |
 | [attacked-again](attacked-again.md) | checksums that cancel, and junk that sank every recount |
 
@@ -126,6 +126,8 @@ From `listing` on, their measurements of a network are of the first protocol, or
 | entry | what stands | what does not |
 |---|---|---|
 | [pace](pace.md) | holders send no faster than their neighbours can afford | how a word is chosen: see [strain](strain.md) |
+| [panel](panel.md) | less gossip among jurors | the panel for recounts |
+| [runtime-tricks](runtime-tricks.md) | taking mail whatever the state of the network | leaving the Go runtime alone: see [thrift](thrift.md) |
 | [slides](slides.md) | on each path, a report goes past keepers that are down | that silence shows who is down: see [one-loop](one-loop.md) |
 | [failed-home](failed-home.md) | earlier holders must follow an item to its fallback | how they do: see [slides](slides.md) |
 | [protocol-version](protocol-version.md) | how programs with no version in common refuse each other | the version, which is now 6 |
@@ -184,17 +186,14 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | K7 | [Pausing half of a jury made every peer stale](bugs/half-a-jury-stopped-the-network.md) |
 | L130 | [Full machines list little](bugs/full-machines-list-little.md) |
 | M88 | [Edited spam escapes more often than our targets allow](bugs/edited-spam-escapes-more-often.md) |
-| M120 | [A wrapping with no letter in it can be marked](bugs/a-wrapping-with-no-letter-can-be-marked.md) |
-| M130, M132, M160 | [One person's unsigned mail was marked](bugs/one-persons-unsigned-mail-was-marked.md) |
 | P22 | [A slow node stayed stale under a flood](bugs/a-slow-node-stayed-stale-under-a-flood.md) |
-| T26, T27, T30, T31, T32, T43, T44, T45, T46, T47 | [A roster change made the smaller side of a split the larger, and it denied listings](bugs/a-roster-change-made-the-smaller-side-the-larger.md) |
-| T29, T40 | [A drawn claim did not meet that of a holder with a new key](bugs/a-drawn-claim-meets-none-under-a-new-key.md) |
 
 | | No full fix is possible |
 |---|---|
 | A6 | [Peers that were cut off behind liars denied listed items](bugs/peers-behind-liars-denied-listed-items.md) |
 | A13 | [Former members could list anything for twelve epochs](bugs/former-members-listed-anything.md) |
 | A28 | [The larger side of a split denies what the smaller listed just after it](bugs/the-larger-side-denies-what-the-smaller-listed-early-in-a-split.md) |
+| A60 | [A long cut leaves nodes in doubt](bugs/a-long-cut-leaves-nodes-in-doubt.md) |
 | D3 | [A stranger's idle connections made the "disk fail" until a restart](bugs/stranger-fails-the-disk.md) |
 | D30, D36, D37 | [Dropped peers answered before they had asked for the roster, and strangers could keep it from them](bugs/dropped-peers-answered-before-they-had-asked.md) |
 | D45, D46 | [Newcomers vouched for each other's empty lists](bugs/newcomers-vouched-for-empty-lists.md) |
@@ -204,6 +203,8 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | K6, P12 | [A burst was accepted, and never listed](bugs/a-burst-was-accepted-and-never-listed.md) |
 | K9, N69 | [One word, written 100 times, changed every key](bugs/filler-changed-every-key.md) |
 | M16 | [A Reply-To that was never signed passes as the signer's](bugs/unsigned-reply-to.md) |
+| M120 | [A wrapping with no letter in it can be marked](bugs/a-wrapping-with-no-letter-can-be-marked.md) |
+| M130, M132, M160 | [One person's unsigned mail was marked](bugs/one-persons-unsigned-mail-was-marked.md) |
 | N17 | [Remembered listings were lost in a crash](bugs/crash-forgets-listings.md) |
 | N25 | [The campaigns of relays that liars had made loud were buried, and the checker excused it](bugs/loud-holders-campaigns-were-buried.md) |
 | N33 | [Liars who hold a jury list anything](bugs/liars-who-hold-a-jury-list-anything.md) |
@@ -220,6 +221,8 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | R17, D62 | [Lying members crowded applicants out of the ballots](bugs/liars-crowded-out-applicants.md) |
 | S1, K2, P1 | [A saved report was lost with its probes](bugs/a-report-was-lost-with-its-probes.md) |
 | S5 | [A holder that was crowded out of its home was told `saved`, and never counted](bugs/a-crowded-out-holder-was-never-counted.md) |
+| T26, T27, T30, T31, T32, T43, T44, T45, T46, T47 | [A roster change made the smaller side of a split the larger, and it denied listings](bugs/a-roster-change-made-the-smaller-side-the-larger.md) |
+| T29, T40 | [A drawn claim did not meet that of a holder with a new key](bugs/a-drawn-claim-meets-none-under-a-new-key.md) |
 
 | | Fixed |
 |---|---|

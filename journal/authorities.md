@@ -62,7 +62,7 @@ authority down. It lost its founders and replaced an authority, and then 100 pee
 absence, and two versions, because peers cross the limit at different times and the first to do so set off a vote. It checked 9,594 listings, 9,534 items
 that must not be listed, 12,095 counts and 8,436 saved reports, and found nothing wrong. No peer or authority lies in that test.
 
-[A day of 400,000 peers](../docs/roster-versions.md#what-it-costs) is cheap in time and traffic. What we had not foreseen is the disk: the chain was made for a version a week, and keeps each
+[A day of 400,000 peers](#what-a-day-of-versions-costs) is cheap in time and traffic. What we had not foreseen is the disk: the chain was made for a version a week, and keeps each
 whole, so 18 a day take 1.2 GB. Keeping differences would cure that, but not the memory, or a newcomer's need to check every version from the first.
 Those need [a way to start from a recent version](short-chain.md).
 
@@ -81,7 +81,7 @@ An authority signs only what has been agreed, so it is never bound to a roster t
 
 Wrong clocks and slow links can delay a version, and cannot fork it. A lying leader can leave out a ballot, and so put a change off until the next version. It cannot do so for good: for five rounds or so (one more than there are authorities),
 only one leader may leave out a ballot that the others have, and that is another for each version.
-If a quorum go down between steps 3 and 4, the version may [spread late](../docs/roster-versions.md#a-version-that-spreads-late).
+If a quorum go down between steps 3 and 4, the version may [spread late](../docs/protocol-rosters.md#a-version-that-spreads-late).
 
 The services speak JSON over HTTP and TLS 1.3, where each end proves its Ed25519 key ([internal/authority/remote](../internal/authority/remote/hello.go)).
 A stranger can make one keep nothing: it holds one request for each invitation or peer, and dials back only for a true invitation. A connection may send 4 KiB for its handshake

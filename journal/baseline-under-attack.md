@@ -3,7 +3,7 @@
 The baseline lists an item when a majority of its committee signs a tally at or above the threshold.
 The design says that liars hold a majority in about one committee in twenty, and that this is fatal.
 We wanted to see it happen before replacing it, and to know that our liars are strong enough for a
-clean run to mean something. [docs/lab.md](../docs/lab.md#the-liars) describes them.
+clean run to mean something. [docs/traces.md](../docs/traces.md#attacks) describes them.
 
 All figures here are measured. Those of the baseline are from commit `614af53`, whose protocol and liars are those of the tag
 `baseline`.

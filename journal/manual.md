@@ -30,6 +30,27 @@ They are not in a folder of their own, since the package and the test of links l
 That made nothing shorter, and the counting window had added to it. We then compared every pair of sentences in `docs/` by their rarer words.
 Of the 70 closest, nearly all were two different rules of one form, a promise beside its rule, or one line that a task's page needs. Removing the rest saved about 100 words.
 
+## Writing it anew
+
+At 5c2b403c the README, the changelog and `docs/` had 63,000 words. Two rounds of trimming had concluded that nothing was left to cut. That was a wrong guess, which came from asking of each sentence whether it was true and unique.
+Most were. But the protocol's pages had become a second copy of the code, in the code's own words, and no stranger could follow them.
+
+So we wrote each page again, asking what its reader needs.
+
+| pages | what went | where it is now |
+|---|---|---|
+| the tasks | flags, error messages and rare cases; three pages were merged into others | `--help`, and the messages themselves |
+| the changelog | a line for each fix | the bugs' files |
+| the promises | the checker's tables of cases. Each promise in them became a sentence | `internal/lab/check` |
+| security | most rows of the odds | `docs/results/odds.py` prints them |
+| the protocol and the core | timers, tie-breaks, and a glossary of 31 rows, which one worked example replaced | `core/params`, and the comments beside each rule |
+| the lab | what each finer attack does in each role | `lab/trace` and `lab/liar` |
+
+That left about 38,000. Every format stayed. The cost is that the protocol's pages no longer claim to be enough for a second implementation: a few rules of validity, such as the bar around a roster change, are now a link to `internal/rules`.
+
+We then read the fixed list in `contrib/promise-check/promises.md` against the new pages. The first draft had lost about twenty small promises that stood outside the page of promises, such as that a link is back a second after a cut heals. They were put back.
+We searched the code and the journal for a dozen of the reasons that were cut, and found each. Two tables of scores moved to [their](spam-reports.md) [entries](one-key-that-marks.md).
+
 ## Seven operators, by the documents alone
 
 On loopback, with epochs of ten seconds. A campaign became `popular`, then `spam`, and a newsletter was cleared by three members and uncleared by one.

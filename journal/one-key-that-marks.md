@@ -99,3 +99,21 @@ Sa has no signatures, so the test adds signed senders of its own, with 25 messag
 | a familiar sender's, after those | 0 | 0 |
 
 Ham that is not framed scores if it shares a key with some that is, or with mail that has reached four relays.
+
+## The whole score of recipe 6
+
+The manual has only some of these rows. Each pair is sa, modern, in percent.
+
+| | marks | marks and hints | Pyzor | Rspamd |
+|---|--:|--:|--:|--:|
+| recall, counting for ten minutes | 0.0, 0.7 | 0.3, 3.4 | 0.2, 1.9 | 0.3, 4.7 |
+| counting for a day | 0.1, 3.2 | 3.6, 7.6 | 1.3, 6.1 | 3.8, 7.8 |
+| **counting for a week, as [a small network](window.md) does** | **0.4, 3.9** | **8.9, 9.6** | 4.0, 6.9 | 8.8, 9.3 |
+| counting for ever | 1.6, 7.1 | 24.5, 23.4 | 8.2, 13.4 | 22.1, 23.2 |
+| ham that shares a key with spam or unrelated ham | 0, 0 | 0.05, 0.08 | 0.05, 0.08 | 0.96, 1.14 |
+| still listed after one random word | 0, 0 | 97, 97 | 45, 34 | 98, 99 |
+| after 5% of words are replaced (our target: 90) | 0, 0 | 75, 81 | 5, 0 | 85, 90 |
+| after 100 words of prose are appended (80) | 0, 0 | 73, 73 | 65, 29 | 46, 60 |
+| or prepended (80) | 0, 0 | 73, 72 | 53, 24 | 39, 56 |
+
+A spammer who splits its copies among the three scopes of strangers brings recall, counting for ever, down to 9 and 11.

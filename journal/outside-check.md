@@ -1,8 +1,8 @@
 # An outside check of the second protocol
 
-**Problem.** The lab's player and checker were ported by the people who wrote the core, so they may share its blind spots.
+**Problem.** The lab's player and checker were ported by the models that wrote the core, so they may share its blind spots.
 
-**What was done.** Someone who had read only the documents wrote [a client, faults and a checker](../contrib/outside-check) in Python.
+**What was done.** A model that had read only the documents wrote [a client, faults and a checker](../contrib/outside-check) in Python.
 Unlike the lab, which audits after the trace, it asks for tallies all through the faults. That is where it found something.
 
 **Found, and fixed.** A node could answer a tally with `"stale": false` and no holders, for a report that was saved. Nothing was lost; the answer was a guess.

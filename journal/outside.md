@@ -1,6 +1,6 @@
 # What broke from outside, and why the lab missed it
 
-At `bc6911a` the network had passed over 10,000 simulations and 24 runs on real processes. People who had not
+At `bc6911a` the network had passed over 10,000 simulations and 24 runs on real processes. Models that had not
 written it then tried it by hand, with their own faults and their own liars, and found thirteen things.
 
 | | what was seen | why the lab missed it |

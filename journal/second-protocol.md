@@ -34,7 +34,7 @@ The two cores never shared a tree: they are compared commit against commit, in `
 ## What was wrong at first
 
 The first run in the simulator kept every promise. The tenth did not: a report that came late was never counted with those of the next epoch.
-After that, most faults were found by people who had not written the core: seven by its [tests](../docs/core.md), nine by [attacking it](attacked.md), four by the
+After that, most faults were found by models that had not written the core: seven by its [tests](../docs/core.md), nine by [attacking it](attacked.md), four by the
 [lab's port](lab-second.md), and two from outside. Two more showed only on 1,000 real processes:
 
 - An answer could name one epoch and lack entries that expired with the next. The list expired in a tick, and the epoch was published at its end.

@@ -4,7 +4,14 @@
 
 A Junk folder, a trap and a filter had nothing to call, so the network knew only what is bulk. And the traits that find most spam are too easy to guess to be reported for all mail.
 The aim was twice Rspamd's recall, with no more false joins. **It was missed:** counting for ever, the later halves give 1.5 and 1.7 times its recall, with under half of its joins.
-[docs/spam.md](../docs/spam.md) has the rules and those figures. The later halves were scored once, after the choices below.
+[docs/spam.md](../docs/spam.md) has the rules. The later halves were scored once, after the choices below. Each spam is taken to be reported as it arrives, and no ham ever. Each pair is sa, modern, in percent.
+
+| | sightings | **and reports** | if half are reported | Rspamd |
+|---|--:|--:|--:|--:|
+| recall, counting for ten minutes | 0.3, 3.4 | 1.3, 6.0 | 0.3, 3.8 | 0.3, 4.7 |
+| **for a week** | 8.9, 9.6 | **14.7, 12.3** | 11.6, 10.6 | 8.8, 9.3 |
+| for ever | 24.5, 23.4 | **32.4, 38.9** | 28.1, 33.2 | 22.1, 23.2 |
+| ham that shares a key with spam or unrelated ham | 0.05, 0.08 | **0.43, 0.16** | 0.43, 0.10 | 0.96, 1.14 |
 
 ## Choices
 

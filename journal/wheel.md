@@ -4,7 +4,7 @@
 We charged each frame to the urgent messages in it. Among 210 peers under `siege`, reports caused 107 a second, shares 91,
 announcements of proofs 39 and of updates 31, and heartbeats 29. We had expected shares to be few.
 
-**The choice.** Reports and shares wait for a slot, as [core.md](../docs/core.md#the-wheel) says.
+**The choice.** Reports and shares wait for a slot, as `core/route/wheel.go` says.
 
 ## Measured
 
