@@ -37,6 +37,7 @@ It fails if promise 2, 3 or 4 is broken. The workloads: ` + strings.Join(sim.Sli
 	flags := cmd.Flags()
 	flags.IntVar(&o.Nodes, "nodes", 400_000, "peers on the roster, from 1,000")
 	flags.Uint64Var(&o.Seed, "seed", 1, "decides all that is left to chance")
+	flags.StringVar(&o.Scheme, "scheme", "", schemeHelp)
 	flags.DurationVar(&o.From, "from", 0, "how far into the first five-minute epoch the peers start")
 	flags.DurationVar(&o.For, "for", 40*time.Second, "how long audited campaigns go on; the run takes 25 s more")
 	flags.DurationVar(&o.Overtime, "overtime", 0, "how much longer the run may go on, while a popular item is unlisted or miscounted")

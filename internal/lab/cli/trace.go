@@ -55,7 +55,7 @@ func traceCommand() *cobra.Command {
 	flags.Float64Var(&o.Junk, "junk", 0, "in the junk workloads, items a second to each liar (default 33; 14 in junk-paced)")
 	flags.Float64Var(&liars, "liars", 0, "share of peers that lie, up to 0.5 (default: a third, but none in steady)")
 	flags.StringToIntVar(&o.Sizes, "size", nil, sizeHelp)
-	flags.StringVar(&o.Scheme, "scheme", "", "the network's evidence: stamp (the default) or claim")
+	flags.StringVar(&o.Scheme, "scheme", "", schemeHelp)
 	flags.StringVar(&share, "share", "", "print only what machine K of M needs, as `K/M`: for a run with --host-index K and M --hosts")
 	return cmd
 }
@@ -63,6 +63,7 @@ func traceCommand() *cobra.Command {
 const (
 	popularHelp = "share of honest peers from which an item must be listed (default 0.005; 5/N below 1,000 peers)"
 	sizeHelp    = "set one of the roster's sizes, as `NAME=N`: hops, links, paths, committee_size, juries, jury_size, rate_ppm, need, sample..."
+	schemeHelp  = "the network's evidence: stamp (the default) or claim"
 	windowHelp  = "for how long copies count together, up to 7d (default: one epoch)"
 	rareHelp    = "share of honest peers below which it must not be (default two fifths of --popular)"
 )

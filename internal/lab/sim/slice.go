@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -15,7 +16,6 @@ import (
 	"tallyfold.org/tallyfold/internal/network/overlay"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
-	"tallyfold.org/tallyfold/internal/network/sig/sigtest"
 	"tallyfold.org/tallyfold/internal/node/wal/memfs"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -25,6 +25,7 @@ import (
 type SliceOptions struct {
 	Nodes    int
 	Workload string // one of SliceWorkloads
+	Scheme   string // of all mail; stamp if it is empty
 	Seed     uint64
 	// From is how far into a five-minute epoch the peers start, and For how long mail then comes.
 	From, For time.Duration
@@ -57,7 +58,9 @@ var sliceLimits = trace.Limits{Cores: 1, MbitPerS: 100}
 type slice struct {
 	*world
 	SliceOptions
-	rules *rules.Version
+	rules  *rules.Version
+	scheme evidence.Scheme
+	draws  *stockDraws
 
 	// The first jury of each epoch runs. So do these committees, which are on no jury: one with no
 	// special part, one that attacks are aimed at, the last on a way to the jury, and some homes.
@@ -97,10 +100,14 @@ func RunSlice(ctx context.Context, o SliceOptions) (*SliceResult, error) {
 }
 
 func newSlice(o SliceOptions) (*slice, error) {
-	h := trace.Header{Nodes: o.Nodes, Epoch: sliceEpoch.Seconds(), CustomSizes: o.CustomSizes}
+	scheme, err := evidence.ParseScheme(cmp.Or(o.Scheme, evidence.Stamp.String()))
+	if err != nil {
+		return nil, err
+	}
+	h := trace.Header{Nodes: o.Nodes, Epoch: sliceEpoch.Seconds(), Schemes: []string{scheme.String()}, CustomSizes: o.CustomSizes}
 	keys := rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "tallylab scale %d", o.Seed)))
-	signatures := newSignatures()
-	signatures.real = sigtest.Backend{} // No checker outside reads them.
+	signatures, draws := newSignatures(), new(stockDraws)
+	signatures.real = draws // No checker outside reads them.
 	founded, err := founding.NewWith(signatures, keys, h.Genesis(dawn.Add(-o.From)), h.Sizes(), o.Nodes, nil)
 	if err != nil {
 		return nil, err
@@ -121,7 +128,7 @@ func newSlice(o SliceOptions) (*slice, error) {
 			n.distance, n.clockError = w.between(0, 50*time.Millisecond), w.between(-clock.Skew/10, clock.Skew/10)
 		}
 	}
-	s := &slice{world: w, SliceOptions: o, runs: map[int]bool{}, juries: map[uint64][]*rules.Jury{}}
+	s := &slice{world: w, SliceOptions: o, scheme: scheme, draws: draws, runs: map[int]bool{}, juries: map[uint64][]*rules.Jury{}}
 	s.rules = &rules.Version{Genesis: founded.Genesis, Network: w.signer, Roster: founded.Roster, Layout: w.layout(w.signer.ID, founded.Roster)}
 	s.byTerm = map[uint64]evidence.Report{}
 	s.byItem, s.epochs = map[evidence.Item]*auditedItem{}, map[roster.ID]uint64{}

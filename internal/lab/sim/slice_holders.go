@@ -72,9 +72,14 @@ func (s *slice) via(holder roster.ID) roster.ID {
 	return s.rules.Layout.At(oneOf(s.world, s.rules.Layout.Adjacent(own.Committee)...), own.Seat)
 }
 
-// stamp returns a true report, with a ticket among the lowest share of all.
+// stamp returns a true report, with a ticket among the lowest share of all. That of a claim is the holder's own.
 func (s *slice) stamp(item evidence.Item, holder roster.ID, share float64) evidence.Report {
 	terms := evidence.Terms{Date: s.wall(), Ticket: evidence.Ticket(s.random.Float64() * (share*math.MaxUint32 - 1))}
+	if s.scheme == evidence.Claim {
+		s.draws.wanted = &terms.Ticket
+		defer func() { s.draws.wanted = nil }()
+		return evidence.Report{Item: item, Holder: holder, Evidence: s.rules.NewClaim(s.founded.Keys[holder], item, holder, terms.Date)}
+	}
 	return evidence.Report{Item: item, Holder: holder, Evidence: terms.Sign(s.signer, s.founded.Source, evidence.Stamp, item.Fingerprint(), holder)}
 }
 

@@ -33,7 +33,7 @@ const (
 )
 
 func (s *slice) newItem(mark byte) evidence.Item {
-	item := [33]byte{byte(evidence.Stamp), mark}
+	item := [33]byte{byte(s.scheme), mark}
 	binary.LittleEndian.PutUint64(item[2:], s.random.Uint64())
 	return evidence.Item(item[:])
 }

@@ -19,6 +19,19 @@ func TestASliceKeepsThePromisesThroughTheThreeFailures(t *testing.T) {
 	needPromisesKept(t, r)
 }
 
+func TestASliceListsDrawnClaims(t *testing.T) {
+	t.Parallel()
+	r, err := RunSlice(t.Context(), SliceOptions{
+		Nodes: 3000, Workload: "siege", Scheme: "claim", Seed: 1, For: 12 * time.Second, Homes: 1,
+		CustomSizes: map[string]int{"hops": 3, "committee_size": 9, "links": 16, "jury_size": 18, "sample": 384, "planned_listings": 3, "planned_mail": 1},
+		Progress:    func(string) {},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	needPromisesKept(t, r)
+}
+
 func needPromisesKept(t *testing.T, r *SliceResult) {
 	for _, violation := range r.Violations {
 		t.Error(violation)
