@@ -48,7 +48,7 @@ So we wrote each page again, asking what its reader needs.
 
 That left about 38,000. Every format stayed. The cost is that the protocol's pages no longer claim to be enough for a second implementation: a few rules of validity, such as the bar around a roster change, are now a link to `internal/rules`.
 
-We then read the fixed list in `contrib/promise-check/promises.md` against the new pages. The first draft had lost about twenty small promises that stood outside the page of promises, such as that a link is back a second after a cut heals. They were put back.
+We then read the fixed list in `contrib/promise-check/promises.md` against the new pages. The first draft had lost about twenty small promises that stood outside the page of promises, such as that a link is back a second after a cut heals. They were put back. A second reading, by a model that had not written the pages, found eight more conditions that the new wording of the four main promises had dropped or loosened. Those were put back too.
 We searched the code and the journal for a dozen of the reasons that were cut, and found each. Two tables of scores moved to [their](spam-reports.md) [entries](one-key-that-marks.md).
 
 ## Seven operators, by the documents alone
