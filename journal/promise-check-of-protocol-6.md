@@ -84,3 +84,31 @@ On half-idle cores they took 3 to 4 s, and at most 8.4 s, much as at a4c60e4b. W
 Reading and staging found three losses: [W21 and W23](bugs/a-long-backlog-was-dropped-unread.md), and [W22](bugs/a-leavers-report-was-not-handed-over.md). The first and the last showed only with hundreds of reports, where the tests had a few.
 It found nothing in heads that do not wait for the disk, brief summaries, carried pulses, recounts on demand, the tempo or dials that cross; those were only read.
 It missed a crash on a page of other committees' reports (`b6d2f9e3`), that liars could slow what a fallback passes on (`6b6ce70e`), and that nodes waited for hosted liars' pleas (`53608d6f`). Forged renewals counted for nothing, and 24 scenes of mutated messages crashed no peer.
+
+## Testing what had only been read
+
+| run | commit | check | seed | busy | by the documents | by the brief, besides |
+|---|---|---|---|---|---|---|
+| 27 | 5c2b403c | `claims` and `power`, on four quiet cores each | 81930 | 32-40% | `claims` held. `power` **was not judged,** as we edited the check meanwhile; its slowest lookup took 1.2 s | P8 |
+| 28 | 5c2b403c | the six new scenes of `links.py` and `disks.py` | 90101 | 96-100% | four held. `blackouts` and `torn` **did not finish:** their set-up made every folder seem a backup | P11 |
+| 29 | 5c2b403c | `torn`, and `blackouts` twice | 90102 | 98% | held. That set-up still kept nodes from being ready for 28 s, and now drops the marks | |
+| 30 | 5c2b403c, d4bb5c93 | `claims`, twice at each, on **one** core | 81930, 81931 | 100% | **exit 1** in all four. See below | P8 |
+| 31 | 5c2b403c | `power` on two cores, and on one | 81930 | 83%, 91% | the first held. **The second broke** `prompt`, 2 of 7,113 | |
+| 32 | 5c2b403c | `blackouts`, `torn`, and two scenes with the new rule `tempo` | 90103 | 100% | held | not read |
+| 33 | 5c2b403c | ten scenes, nine of them on two cores | 90104 | 35-63% | **exit 1:** `mixed` (`remembered`, 1 of 479), by a fault of that rule, which was [replaced](ported-tests.md) | P11 |
+
+**Run 24 was the machine's fault.** Both of its failures come back when the cores are full, and neither does with room.
+On one core, `claims` has 42 of 115 and 33 of 97 counts late, and lists everything in time. The node of run 21 does worse there: 50 of 77 and 42 of 57 counts, and 24 and 33 listings. That is L130.
+In `power` the slowest lookup took 1.2 s on four cores, 3.1 s on two and 13 s on one, where no sync took over 0.3 s. So to blame the disk was a guess, and probably a wrong one: 38 starts at once need the processor.
+A slow disk can do the same, though. With 0.2 s added to each sync, a start answered after 3.0 s, as it makes 14 in a row. Each scene now prints its slowest sync.
+
+**The ring, and heads that skip the disk.** Each node gets an ext4 of its own, which is shut down without a flush, so all that was not synced is lost.
+In `torn`, `strace` kills a node as it syncs its ring, and any sectors of that write are zeroed. A call every 20 ms turns the ring over every few seconds. No accepted report, receipt or listing was lost, and nobody denied wrongly.
+A witness may vote for any number of heads, so no restart can make it vote twice. The ring's own sync cannot be missed this way, since its writes are direct.
+
+**Links.** After a reset, by which both ends dial, the node that we looked at was stale for half a second. Tallies came over resting links; the older scenes of rosters have none, as all their nodes are neighbours. Brief summaries hid nothing from a node that was paused again as it woke.
+
+**The tempo.** Liars' words do not take it over 2, but their echoes can: [A130](bugs/liars-slow-a-committees-tempo.md).
+
+**Hosted liars** attack as much under `hostile` as liars apart do. Among 48, in one run each, a liar sent 571 messages and 297 kB a second, against 542 and 309. Neither run had a violation.
+The p99 time to flag was 2.8 s against 6.2 s, on a machine that had other work. So the two are not shown to be equally hard on speed.
