@@ -3,12 +3,14 @@ package member
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -27,14 +29,34 @@ type handover struct {
 	passing flow.Bucket
 }
 
-// HandOver returns the Copies that are due to the committees of a later version, under which the peer has a seat.
-func (m *Member) HandOver(now role.Moment, to role.Seat) (out []wire.Message) {
+// filers are the holders who see to it themselves that a version's committees have their reports of the epoch before its first.
+// Each counts for three rounds after it has sent one, or a sum of them that agrees. That must come on the member's own path, so a liar can feign it only there.
+type filers struct {
+	epoch uint64 // or 0 if the member has missed its start: holders may then have a backlog
+	until map[roster.ID]role.Wait
+}
+
+func newFilers(seat role.Seat, now role.Moment) filers {
+	if first := seat.Rules.Roster.FromEpoch; now.Epoch+1 < first {
+		return filers{first - 1, map[roster.ID]role.Wait{}}
+	}
+	return filers{}
+}
+
+func (m *Member) noteFiler(now role.Moment, came wire.Message, epoch uint64) {
+	if epoch > 0 && epoch == m.filers.epoch && !came.Detoured && slices.Contains(m.seat.Router.Serves, came.Path) {
+		m.filers.until[came.Origin] = m.seat.Wait(now, m.seat.EpochLength()*3/4)
+	}
+}
+
+// HandOver returns the Copies that are due to the committees of a later version, under which the peer is a member too.
+func (m *Member) HandOver(now role.Moment, to *Member) (out []wire.Message) {
 	if m.handover == nil {
 		const headroom = 4 // times what the planned mail needs
 		rate := headroom * rules.Keepers * params.Handovers * float64(m.seat.Sizes().PlannedMail) * m.seat.Rules.Rate()
 		m.handover = &handover{sweptTo: now.Mono, passing: flow.NewBucket(rate, rules.MaxBatchReports)}
 	}
-	h, first := m.handover, rules.Before(to.Rules.Roster.FromEpoch, rules.Hold-1)
+	h, first := m.handover, rules.Before(to.seat.Rules.Roster.FromEpoch, rules.Hold-1)
 	if h.due.Len() == 0 && now.Connected && now.Mono >= h.sweptTo+params.Heartbeat/4 {
 		m.sweep(now, first)
 	}
@@ -43,7 +65,10 @@ func (m *Member) HandOver(now role.Moment, to role.Seat) (out []wire.Message) {
 		if batch, intact := m.Batches.Read(next.Period, next.ID); intact && now.Open(next.Epoch) {
 			reports, _ := evidence.Unpack(batch.Body) // These are the bytes that keep was given.
 			h.passing.Spend(now.Mono, float64(len(reports)))
-			out = append(out, m.copiesFor(to, next.Epoch, m.verified(hearsay{next.Epoch, reports}))...)
+			reports = slices.DeleteFunc(reports, func(r evidence.Report) bool {
+				return next.Epoch == to.filers.epoch && !to.filers.until[r.Holder].Over(now)
+			})
+			out = append(out, m.copiesFor(to.seat, next.Epoch, m.verified(hearsay{next.Epoch, reports}))...)
 		}
 	}
 	return out

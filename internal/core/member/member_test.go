@@ -362,7 +362,7 @@ func TestSumsAreComparedUntilTheirEpochCloses(t *testing.T) {
 	probe := wire.Message{Kind: wire.Probe, Period: network.Period(l.Now.Epoch), Body: rules.Sums{Ages: 1, ByAge: [3]uint16{1}}.Pack()}
 	for age := uint64(1); age <= rules.Retain; age++ {
 		l.m.Expire(l.Now.Epoch + age - (rules.Retain + rules.Hold - 1))
-		answers, _ := l.m.TakeProbe(probe.Along(0, holder, l.Seat.Self))
+		answers, _ := l.m.TakeProbe(l.Now, probe.Along(0, holder, l.Seat.Self))
 		if differs := len(answers) > 0 && rules.ReadMissing(answers[0].Body).Ages.Has(0); differs != (age <= rules.Window) {
 			t.Errorf("%d epochs later, it says that a wrong sum differs: %v", age, differs)
 		}

@@ -4,13 +4,14 @@ import (
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // TakeProbe returns the answer to a probe if anything is amiss, and its work. While mates are filling an empty disk,
 // every sum differs. To say so would have each holder send all its reports again, and the member batch them again.
-func (m *Member) TakeProbe(probe wire.Message) (out []wire.Message, work params.Work) {
+func (m *Member) TakeProbe(now role.Moment, probe wire.Message) (out []wire.Message, work params.Work) {
 	var missing rules.Missing
 	looked := 0
 	if theirs, ok := rules.ReadSums(probe.Body); ok {
@@ -19,6 +20,8 @@ func (m *Member) TakeProbe(probe wire.Message) (out []wire.Message, work params.
 				own := m.indexes[epoch].account(probe.Origin).summed
 				if looked += len(own); theirs.Salt.Sum(own...) != sum {
 					missing.Ages |= 1 << age
+				} else {
+					m.noteFiler(now, probe, epoch)
 				}
 			}
 		}
