@@ -17,7 +17,7 @@ import (
 )
 
 // handover is how far a member has got in giving its batches to a later roster version's committees.
-// A holder sends its own reports there, but one that was told "saved" may be gone.
+// A holder sends its own reports there, but one that was told "saved" may be gone, or may not have had that version.
 //
 // Nothing acknowledges a handover, and liars could forge whatever did. So the member goes round the circle of
 // its batches' names until their epochs close, each seat from another place. A report thus leaves some member
