@@ -90,6 +90,20 @@ func TestARosterChangeMakesNoBurstOfWork(t *testing.T) {
 	}
 }
 
+// The second change's mail is filed ahead while the first's is still open, on machines that have little to spare.
+func TestBusyMachinesGetThroughTwoRosterChanges(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes nearly a minute")
+	}
+	t.Parallel()
+	hs := newHardship(t, "rosters", workload.Options{
+		Nodes: 36, Epoch: 20 * time.Second, Sizes: map[string]int{"committee_size": 12, "links": 16, "paths": 8},
+	})
+	hs.header.PerMachine, hs.header.Limits = 12, trace.Limits{Cores: 1, Speed: 0.22}
+	_, summary := hs.recordCalm(t)
+	needCases(t, "roster changes", summary.RosterChanges, 2)
+}
+
 func TestPeersRestartAfterMoreVersionsThanAreKept(t *testing.T) {
 	t.Parallel()
 	hs := newHardship(t, "steady", workload.Options{Nodes: 8, Epochs: roster.Kept + 5, Rate: 0.5})
