@@ -24,7 +24,7 @@ func (*Follower) Claim(clock.Time, evidence.Item, time.Duration) (epoch uint64, 
 }
 
 // TickGoesFirst is false: it takes no mail.
-func (*Follower) TickGoesFirst() bool { return false }
+func (*Follower) TickGoesFirst(int) bool { return false }
 
 // HasRoom is always so, since nothing is kept.
 func (*Follower) HasRoom(clock.Time, []evidence.Item) bool { return true }

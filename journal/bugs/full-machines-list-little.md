@@ -1,7 +1,7 @@
 # Full machines list little (L130)
 
 **Open.** This is what the fix of [L111](a-proposer-starves-on-a-full-machine.md) left. Items are listed late or never, and nodes say `stale`. None denies an item that is listed, and nothing saved is lost.
-`TestSlowCoresGoOnListingAtFiveTimesTheirCapacity` and `TestFullMachinesRecoverFromACut`, in `internal/lab/sim`, are **expected to fail**.
+`TestOverfullMachinesRecoverFromACut`, in `internal/lab/sim`, is **expected to fail**.
 
 **How it shows.**
 
@@ -28,10 +28,22 @@ See [the runs](../three-sites.md#what-the-last-four-clusters-showed), and [what 
 
 ## A regression: the overload outlasts its cause
 
-`TestPromiseOneReturnsAfterTenTimesTheCapacity` passed at `a4c60e4b`. **It fails now, and is marked,** with its limits and seed unchanged.
-A starved node takes about 550 of the 1,000 deliveries that it is offered each second. So the surge ends at 22 s, but its mail goes on coming until about 51 s, and items that then fall due are late or never listed.
+`TestPromiseOneReturnsAfterTenTimesTheCapacity` passed at `a4c60e4b`. It then failed, and **is mended,** with its limits and seed unchanged.
+A starved node took about 550 of the 1,000 deliveries that it was offered each second. So the surge ended at 22 s, but its mail went on coming until about 51 s, and items that then fell due were late or never listed.
 
-We suspect, and have not shown, the rule that puts a starved node's ticks before its mail (`10874d81`, `bae47388`). That is also what lets `TestSlowCoresGoOnListingAtFiveTimesTheirCapacity` pass.
+The cause was the rule that puts a starved node's ticks before its mail (`10874d81`, `bae47388`). Nothing bounded what it left with the relay.
+We had thought that `TestSlowCoresGoOnListingAtFiveTimesTheirCapacity` passed because less mail was taken. But those nodes take 190 of their 200 a second: the rule only evens out their ticks.
+So a node that is current now takes mail at once while its callers have 1,000 sightings waiting.
+
+| ticks go first while what waits is under | ten times: violations | five times: listings, of the 1,228 needed |
+|---|--:|--:|
+| any number | 2 | 1,417 |
+| 2,100 | 0, but 2,592 of the surge's items fell due after it | 1,417 |
+| 1,050 | 0 | 1,391 |
+| **1,000,** on other seeds | 0, 0 | 1,339 |
+| never | 0 | 964 |
+
+A relay that has fewer than 1,000 in its calls at a time is still slowed as before: the node cannot see its backlog.
 
 | tried, and not committed | outcome |
 |---|---|

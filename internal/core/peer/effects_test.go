@@ -100,12 +100,12 @@ func TestOnlyAStarvedPeersTickGoesBeforeMoreMail(t *testing.T) {
 			effects := n.Tick(c.now(n))
 			c.perform(n, effects)
 			for i := range peer.MailPerTurn {
-				if n.TickGoesFirst() {
+				if n.TickGoesFirst(1) {
 					t.Fatalf("%v late, it takes only %d reports between two ticks", late, i)
 				}
 				check(t, c.observe(n, rulestest.Item(tick*peer.MailPerTurn+i)))
 			}
-			if first := n.TickGoesFirst(); first != (late > 0 && !c.fresh(n)) {
+			if first := n.TickGoesFirst(1); first != (late > 0 && !c.fresh(n)) {
 				t.Fatalf("%v late, tick %d goes first: %v", late, tick, first)
 			}
 			c.wall = c.wall.Add(params.Tick + effects.Rest + late)

@@ -120,11 +120,15 @@ func (n *node) Deliver(mail []history.Item) (client.Results, error) {
 			sightings[i].Evidence = source.Stamp(w.signer, sightings[i].Item.Fingerprint(), n.id, sent)
 		}
 	}
+	left := len(mail)
+	c.mailWaiting += left
+	defer func() { c.mailWaiting -= left }()
 	for from := 0; from < len(mail); from += peer.MailPerTurn {
 		turn := sightings[from:min(from+peer.MailPerTurn, len(mail))]
-		if err := c.await(func() bool { return !c.machine.TickGoesFirst() }); err != nil {
+		if err := c.await(func() bool { return !c.machine.TickGoesFirst(c.mailWaiting) }); err != nil {
 			return client.Results{}, err
 		}
+		left, c.mailWaiting = left-len(turn), c.mailWaiting-len(turn)
 		refusal := c.observe(turn, results[from:])
 		if err := c.spend(times(len(turn), priceObservation)); err != nil {
 			return client.Results{}, err

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
@@ -32,9 +31,6 @@ func TestPromiseOneReturnsAfterTenTimesTheCapacity(t *testing.T) {
 		t.Skip("it takes most of a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "L130", `\{listed stamp:\w+ had H = `) {
-		return
-	}
 	s := playOverload(t, 2400, 20, 6)
 	t.Logf("%.0f listings a second during the overload; flag p99 %.1f s after it", s.Overload.ListingsPerS, s.FlagS.P99)
 	needCases(t, "items that fell due after it", s.Checked.Listed, 4)

@@ -67,6 +67,8 @@ type server struct {
 	process string
 	started time.Time
 	calls   callCounts
+	// mailWaiting counts the sightings that calls have yet to give the peer.
+	mailWaiting atomic.Int64
 	// mailRefused points to why no key of the latest message was reported, which is nil if one was.
 	mailRefused atomic.Pointer[error]
 	// Of the messages that a member should have reported, so many had a key that counts, and so many none.

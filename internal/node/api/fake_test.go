@@ -144,7 +144,7 @@ func (m machine) Observe(_ clock.Time, item evidence.Item, proof []byte) (uint64
 	return 7, m.f.observeErr
 }
 
-func (m machine) TickGoesFirst() bool { return false }
+func (m machine) TickGoesFirst(int) bool { return false }
 
 func (m machine) HasRoom(clock.Time, []evidence.Item) bool { return true }
 

@@ -44,7 +44,7 @@ func (w *wrongClock) Observe(clock.Time, evidence.Item, []byte) (uint64, error) 
 	return 0, peer.ErrHeld
 }
 
-func (*wrongClock) TickGoesFirst() bool { return false }
+func (*wrongClock) TickGoesFirst(int) bool { return false }
 
 type wrongClockNode struct {
 	*fake
@@ -133,7 +133,7 @@ type starvedMachine struct {
 	until time.Time
 }
 
-func (m starvedMachine) TickGoesFirst() bool { return time.Now().Before(m.until) }
+func (m starvedMachine) TickGoesFirst(int) bool { return time.Now().Before(m.until) }
 
 func (n starved) With(use func(clock.Time, peer.Machine)) { use(clock.Time{}, n.machine) }
 
