@@ -10,6 +10,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
@@ -78,6 +79,9 @@ func (k Kind) String() string {
 
 // Lazy says whether a routed message of this kind may wait, at each hop, for the link's next frame.
 func (k Kind) Lazy() bool { return k == Copies || k == Probe || k == Missing }
+
+// In says whether a kind is one of some.
+func (k Kind) In(kinds ...Kind) bool { return slices.Contains(kinds, k) }
 
 // Period is an epoch under one roster version. Every message is about one.
 type Period struct{ Version, Epoch uint64 }

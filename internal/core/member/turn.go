@@ -132,8 +132,7 @@ func (m *Member) enqueueLeftovers(now role.Moment, epoch uint64, x *index) {
 // rank returns how many seats this member is after the one on a holder's own path.
 func (m *Member) rank(holder roster.ID) int {
 	layout := m.seat.Rules.Layout
-	own, _ := layout.Place(holder)
-	first, _ := layout.Place(layout.At(m.seat.Committee(), own.Seat))
+	first, _ := layout.Place(layout.At(m.seat.Committee(), layout.PlaceOf(holder).Seat))
 	return (m.seat.Router.Place.Seat + m.seats() - first.Seat) % m.seats()
 }
 

@@ -93,8 +93,7 @@ func (t *term) filedAt(in incoming) (committee int, honest bool) {
 	if in.Kind == wire.Share || in.Kind == wire.Batch {
 		return t.seat.Committee(), !in.Routed && t.seat.Router.IsMate(in.from.Link)
 	}
-	to, _ := t.rules.Layout.Place(in.To)
-	return to.Committee, in.Routed && t.endsItsPath(in.Message)
+	return t.rules.Layout.PlaceOf(in.To).Committee, in.Routed && t.endsItsPath(in.Message)
 }
 
 func (p *Peer) awaitCheck(t *term, f filing, work params.Work) {

@@ -95,19 +95,11 @@ func (p *Peer) copyOf(m *wire.Message) []byte {
 }
 
 func isLent(m *wire.Message) bool {
-	switch m.Kind {
-	case wire.Reports, wire.Retries, wire.Copies, wire.Probe, wire.Announce:
-		return true
-	}
-	return false
+	return m.Kind.In(wire.Reports, wire.Retries, wire.Copies, wire.Probe, wire.Announce)
 }
 
 func carriedAsItIs(kind wire.Kind) bool {
-	switch kind {
-	case wire.Receipt, wire.Probe, wire.Missing, wire.Offer, wire.Request, wire.Question, wire.Answer:
-		return true
-	}
-	return false
+	return kind.In(wire.Receipt, wire.Probe, wire.Missing, wire.Offer, wire.Request, wire.Question, wire.Answer)
 }
 
 func (p *Peer) openInbox() {
@@ -133,8 +125,7 @@ func (p *Peer) admits(in *incoming) bool {
 	case t != nil && t.seated() && t.seat.Router.Admits(in.from.Link, in.Message):
 		in.from.Seat, in.unchecked = t.seat.Router.Lane(in.from.Link, in.Message), t.seat.Router.Unchecked(in.from.Link, in.Message)
 	case t != nil && !t.seated() && in.Kind == wire.Answer && in.To == p.self && in.Detoured && in.Via == in.from.Link: // See AskTally.
-		origin, _ := t.rules.Layout.Place(in.Origin)
-		in.from.Seat = origin.Seat
+		in.from.Seat = t.rules.Layout.PlaceOf(in.Origin).Seat
 	default:
 		return false
 	}

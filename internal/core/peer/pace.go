@@ -30,21 +30,13 @@ type pacing struct {
 // showsLoad says whether a message is of the work that mail makes.
 // Honest neighbours verify those, so liars cannot have them bring any number.
 func showsLoad(m wire.Message) bool {
-	switch m.Kind {
-	case wire.Reports, wire.Retries, wire.Copies, wire.Share, wire.Batch, wire.Proof, wire.Recount:
-		return !m.Loud
-	}
-	return false
+	return m.Kind.In(wire.Reports, wire.Retries, wire.Copies, wire.Share, wire.Batch, wire.Proof, wire.Recount) && !m.Loud
 }
 
 // isOverdue says that a holder's message has waited so long that it has come by other paths, or will be sent again.
 // Queues are bounded in bytes, and so could hold minutes of a slow peer's work.
 func (p *Peer) isOverdue(in incoming) bool {
-	switch in.Kind {
-	case wire.Reports, wire.Retries, wire.Copies, wire.Probe, wire.Missing:
-		return p.now.Mono-in.came > params.Lag
-	}
-	return false
+	return in.Kind.In(wire.Reports, wire.Retries, wire.Copies, wire.Probe, wire.Missing) && p.now.Mono-in.came > params.Lag
 }
 
 // fetchUpdates leaves more time on a full line or machine, where a second copy of an update holds up the next.

@@ -25,7 +25,7 @@ func (p *Peer) publish(t *term, verified rules.VerifiedUpdate) {
 	u := verified.Update()
 	m, root := u.Message(), t.rules.Root(verified.Signers(), u.Proposal)
 	for rank, id := range verified.Signers().Jurors {
-		if place, _ := t.rules.Layout.Place(id); id != p.self && (place.Committee == root || rank < params.Proposers) {
+		if id != p.self && (t.rules.Layout.PlaceOf(id).Committee == root || rank < params.Proposers) {
 			p.push(id, m, verified)
 		}
 	}

@@ -90,8 +90,7 @@ func (r *Reporter) detours(w way, count, first int, take func(way) (open bool)) 
 	entrances := append(make([]int, 0, 2+params.Detours), end, layout.Before(r.seat.Committee(), end))
 	for i := 0; i < 2*len(r.vias) && len(taken) < count; i++ {
 		w.via = r.vias[(first+int(w.path)*count+i)%len(r.vias)]
-		place, _ := layout.Place(w.via)
-		entrance, mayShare := layout.Before(place.Committee, end), i >= len(r.vias)
+		entrance, mayShare := layout.Before(layout.PlaceOf(w.via).Committee, end), i >= len(r.vias)
 		if (mayShare || !slices.Contains(entrances, entrance)) && !slices.Contains(taken, w.via) && take(w) {
 			taken, entrances = append(taken, w.via), append(entrances, entrance)
 		}

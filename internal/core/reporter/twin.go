@@ -16,10 +16,9 @@ func TwinsCopies(seat role.Seat, carried wire.Message, reports []evidence.Report
 	if carried.Kind != wire.Reports || !seat.Router.IsMate(carried.Origin) {
 		return nil
 	}
-	to, _ := seat.Rules.Layout.Place(carried.To)
 	for _, r := range reports {
 		assigned := seat.Rules.Assign(r.Item)
-		if assigned.Choices() == 1 || assigned.Home != to.Committee || assigned.Committee(1) == seat.Committee() {
+		if assigned.Choices() == 1 || assigned.Home != seat.Rules.Layout.PlaceOf(carried.To).Committee || assigned.Committee(1) == seat.Committee() {
 			continue
 		}
 		member := seat.Rules.Layout.At(assigned.Committee(1), carried.Path)

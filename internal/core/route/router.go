@@ -92,11 +92,9 @@ func Way(hops []roster.ID, l *overlay.Layout, m wire.Message) []roster.ID {
 // Past its via, a detour has a share for the via's seat instead. A via can make up origins, and must crowd out nobody by that.
 func (r *Router) Lane(from roster.ID, m wire.Message) int {
 	if m.Detoured && !returns(m.Kind) && from != m.Via {
-		via, _ := r.layout.Place(m.Via)
-		return r.layout.Paths() + via.Seat
+		return r.layout.Paths() + r.layout.PlaceOf(m.Via).Seat
 	}
-	origin, _ := r.layout.Place(m.Origin)
-	return origin.Seat
+	return r.layout.PlaceOf(m.Origin).Seat
 }
 
 // Admits says whether a routed message could honestly have come from a neighbour.
@@ -117,8 +115,7 @@ func (r *Router) Unchecked(by roster.ID, m wire.Message) bool {
 		return false
 	}
 	var space [12]roster.ID
-	origin, _ := r.layout.Place(m.Origin)
-	return origin.Seat == m.Path && slices.Index(Way(space[:0], r.layout, m), by) == 1
+	return r.layout.PlaceOf(m.Origin).Seat == m.Path && slices.Index(Way(space[:0], r.layout, m), by) == 1
 }
 
 // Next returns the neighbour to which this peer gives a routed message: itself, if it is for

@@ -48,9 +48,8 @@ func (r *Router) wait(now clock.Time, tick time.Duration, l *link, m *wire.Messa
 	if m.Routed && (m.Origin == r.self && m.Path == r.Place.Seat || r.IsMate(m.Origin)) {
 		return untilSlot(wall+2*tick, r.Place.Seat, 2*tick)
 	}
-	next, _ := r.layout.Place(l.peer)
 	arrival := now.Mono + time.Duration(l.latest)*time.Millisecond // By the neighbour's clock.
-	switch theirs := untilSlot(arrival+4*tick, next.Seat, tick); {
+	switch theirs := untilSlot(arrival+4*tick, r.layout.PlaceOf(l.peer).Seat, tick); {
 	case !m.Routed:
 		return min(theirs, untilSlot(wall, r.Place.Seat, tick))
 	case m.Origin == r.self:

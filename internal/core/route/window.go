@@ -85,11 +85,7 @@ func (w *window) admit(now time.Duration, m *wire.Message) bool {
 // keepsCurrent says whether a message is short, and may be a step towards a head or a pulse. Those have a little more room: a head takes
 // six hops, and would otherwise wait for an echo on each.
 func keepsCurrent(m *wire.Message) bool {
-	switch m.Kind {
-	case wire.Head, wire.HeadVotes, wire.Proposal, wire.Vote, wire.Update:
-		return !m.Loud && len(m.Body) <= params.LeastWindow/4
-	}
-	return false
+	return m.Kind.In(wire.Head, wire.HeadVotes, wire.Proposal, wire.Vote, wire.Update) && !m.Loud && len(m.Body) <= params.LeastWindow/4
 }
 
 // shareOf returns the share of a window that a message waits for, and that share's weight.

@@ -85,7 +85,4 @@ func (w *Witness) boxesFor(from roster.ID, m wire.Message) (boxes []*box, honest
 	return boxes, true
 }
 
-func (w *Witness) committeeOf(id roster.ID) int {
-	place, _ := w.seat.Rules.Layout.Place(id)
-	return place.Committee
-}
+func (w *Witness) committeeOf(id roster.ID) int { return w.seat.Rules.Layout.PlaceOf(id).Committee }

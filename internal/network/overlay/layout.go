@@ -136,3 +136,9 @@ func (l *Layout) Place(id roster.ID) (Place, bool) {
 	p := int(l.position[id])
 	return Place{p % l.committees, p / l.committees}, true
 }
+
+// PlaceOf is Place for a peer that is known to be on the roster. Any other gets the zero value.
+func (l *Layout) PlaceOf(id roster.ID) Place {
+	place, _ := l.Place(id)
+	return place
+}
