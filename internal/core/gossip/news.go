@@ -66,8 +66,8 @@ func (s *Set) announce() (out []wire.Message) {
 	for _, period := range s.Periods() {
 		shelf := s.shelves[period]
 		for some := range slices.Chunk(shelf.news, params.MaxOffers) {
-			out = slices.Grow(out, len(s.partners.all))
-			for _, p := range s.partners.all {
+			out = slices.Grow(out, len(s.partners.Values))
+			for _, p := range s.partners.Values {
 				if p.following {
 					out = s.tell(out, period, some, p.peer)
 				}

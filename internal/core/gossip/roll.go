@@ -17,7 +17,7 @@ const (
 // CallRoll asks each partner to announce at once all that it has not yet. Being Level leaves
 // out the last few seconds, and says nothing of a link that has only just fallen silent.
 func (s *Set) CallRoll(now time.Duration) (out []wire.Message) {
-	for _, p := range s.partners.all {
+	for _, p := range s.partners.Values {
 		if p.followed {
 			out = append(out, s.roll(rollCall, uint64(now)).For(p.peer))
 		}

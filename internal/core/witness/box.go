@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/rules"
 )
@@ -19,14 +20,13 @@ type box struct {
 	head      rules.Name
 	random    *rand.Rand
 
-	groups []*group
+	groups flow.Sorted[int, group]
 	liedTo bool
 	// liars is where it reports the sources of false claims.
 	liars *[]role.Offence
 }
 
 type group struct {
-	number int
 	proven rules.Votes
 	// claims have not been checked. Each is better than proven, and from another source.
 	claims []claim
@@ -48,21 +48,8 @@ func compare(a, b rules.Votes) int {
 	return cmp.Or(worth(a)-worth(b), a.Count()-b.Count(), a.Sound.Count()-b.Sound.Count())
 }
 
-func (b *box) find(number int) (int, bool) {
-	return slices.BinarySearchFunc(b.groups, number, func(g *group, number int) int { return g.number - number })
-}
-
-func (b *box) has(number int) bool {
-	_, found := b.find(number)
-	return found
-}
-
 func (b *box) add(number int, c claim) {
-	i, found := b.find(number)
-	if !found {
-		b.groups = slices.Insert(b.groups, i, &group{number: number})
-	}
-	g := b.groups[i]
+	g := b.groups.Of(number, group{})
 	g.claims = slices.DeleteFunc(g.claims, func(earlier claim) bool { return earlier.source == c.source })
 	if compare(c.Votes, g.proven) > 0 {
 		g.claims = append(g.claims, c)
@@ -84,7 +71,7 @@ func (g *group) prove(votes rules.Votes) {
 
 // each returns some votes of every group, and all their signers.
 func (b *box) each(of func(*group) rules.Votes) (parts []rules.Votes, signers rules.Votes) {
-	for _, g := range b.groups {
+	for _, g := range b.groups.Values {
 		parts, signers = append(parts, of(g)), signers.With(of(g))
 	}
 	return parts, signers
@@ -95,7 +82,7 @@ func (b *box) each(of func(*group) rules.Votes) (parts []rules.Votes, signers ru
 func (b *box) count(checks *int, enough func(rules.Votes) bool) (sum rules.Votes, done bool) {
 	for ; ; *checks-- {
 		proven, signers := b.each(func(g *group) rules.Votes { return g.proven })
-		open := slices.DeleteFunc(slices.Clone(b.groups), func(g *group) bool { return len(g.claims) == 0 })
+		open := slices.DeleteFunc(slices.Clone(b.groups.Values), func(g *group) bool { return len(g.claims) == 0 })
 		if enough == nil && len(open) == 0 || enough != nil && enough(signers) {
 			return b.rules.AddVotes(proven...), true
 		}
@@ -115,7 +102,7 @@ func (b *box) checkAll(best []rules.Votes) {
 	if b.liedTo = !b.rules.AllHold(b.witnesses, b.rules.AddVotes(best...), b.head.Digest); b.liedTo {
 		return
 	}
-	for i, g := range b.groups {
+	for i, g := range b.groups.Values {
 		g.prove(best[i])
 	}
 }

@@ -31,8 +31,8 @@ func (w *Witness) gather(now role.Moment, h *hearing, heard func(roster.ID) bool
 		g.asked, g.askedAt, g.sendAt = true, now.Mono, now.Mono+min(now.RoundTrip+2*now.Slow(params.Tick), params.HeadLife/3)
 		w.out.Send(wire.Message{Kind: wire.Head, Period: h.Period, Body: h.proposed.Body}.ForEach(members)...)
 	}
-	awaited := func(id roster.ID) bool { return heard(id) && !g.box.has(int(id)) }
-	if len(g.box.groups) <= g.sent || now.Mono < g.sendAt && slices.ContainsFunc(members, awaited) {
+	awaited := func(id roster.ID) bool { return heard(id) && g.box.groups.Get(int(id)) == nil }
+	if len(g.box.groups.Values) <= g.sent || now.Mono < g.sendAt && slices.ContainsFunc(members, awaited) {
 		return
 	}
 	if sum, checked := g.box.count(checks, nil); checked && sum.Count() > g.sent {
