@@ -7,7 +7,6 @@ import (
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -65,27 +64,7 @@ func (f *Follower) Certificate(item evidence.Item) (peer.Certificate, bool) {
 // Status describes the follower, with its hosts as its neighbours.
 func (f *Follower) Status(now clock.Time) peer.Status {
 	f.advance(now)
-	r := f.rosters.At(f.now.Epoch)
-	s := peer.Status{
-		RosterVersion: r.Version, Peers: r.Len(), Sizes: r.Sizes, Roles: []string{"follower"},
-		RoundTrip: f.survey.RoundTrip, Neighbours: slices.Sorted(slices.Values(f.hosts.ids())), ClockIsWrong: f.survey.ClockIsWrong(now),
-		Links: f.links.Len(), Listed: f.feed.List.Len(), LogDamaged: f.disk.Damaged,
-		Counters: map[string]uint64{"updates": f.updates, "bans": f.bans},
-	}
-	if f.feed.NewestAt > 0 {
-		s.UpdateAge = now.Mono - f.feed.NewestAt
-		s.UpdateLag = now.Wall.Add(-s.UpdateAge).Sub(f.feed.Newest)
-	}
-	for _, id := range s.Neighbours {
-		if f.links.IsUp(id) {
-			s.Linked++
-		}
-		if !f.links.Heard(now.Mono, id) {
-			s.Silent = append(s.Silent, id)
-		}
-	}
+	s := f.Describe(f.now, f.survey, f.rosters.At(f.now.Epoch), slices.Sorted(slices.Values(f.hosts.ids())))
+	s.Roles, s.Counters = []string{"follower"}, map[string]uint64{"updates": f.updates, "bans": f.bans}
 	return s
 }
-
-// Head returns the head with a digest.
-func (f *Follower) Head(digest [32]byte) (rules.Update, bool) { return f.feed.FindHead(digest) }

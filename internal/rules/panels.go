@@ -19,6 +19,12 @@ func NewPanels(v *Version) *Panels {
 	return &Panels{v, map[uint64][]*Jury{}, map[uint64]*Jury{}}
 }
 
+// SignedByMembers is Version.SignedByMembers for one of an epoch's panels. It is false if there is no such.
+func (ps *Panels) SignedByMembers(epoch uint64, jury int, signers []byte, governing *roster.Roster) bool {
+	panel := ps.Of(epoch, jury)
+	return panel != nil && ps.version.SignedByMembers(panel, Certificate{Signers: signers}, governing)
+}
+
 // Juries is Version.WithStandBy.
 func (ps *Panels) Juries(epoch uint64) []*Jury {
 	if ps.juries[epoch] == nil {

@@ -38,6 +38,18 @@ type disputes struct {
 	notedBytes int
 }
 
+// DisputedBy returns a Feed.Disputed. It says whether a true certificate owes its majority to keys that had left the roster
+// by its epoch, or is too late for its version.
+func DisputedBy(rosters *roster.Chain, panels func(*roster.Roster) *rules.Panels) func(wire.Period, int, []byte) bool {
+	return func(p wire.Period, jury int, signers []byte) bool {
+		own, governing := rosters.Version(p.Version), rosters.At(p.Epoch)
+		if own == nil || governing.Version <= p.Version {
+			return false
+		}
+		return !rules.Certifies(rosters, p) || !panels(own).SignedByMembers(p.Epoch, jury, signers, governing)
+	}
+}
+
 // Disputes says whether an update is disputed, and no head has asked for it. A closing head is an anchor all the same:
 // it may have needed the votes of those who leave.
 func (f *Feed) Disputes(verified rules.VerifiedUpdate) bool {

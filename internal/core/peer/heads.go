@@ -30,9 +30,6 @@ func (p *Peer) announceClosing(verified rules.VerifiedUpdate) {
 	}
 }
 
-// Head returns the head with a digest.
-func (p *Peer) Head(digest [32]byte) (rules.Update, bool) { return p.feed.FindHead(digest) }
-
 // soundNote is the kind of the record by which Config.TrustDisk knows whether the last run was sound. If so it has a body.
 const soundNote = wire.HeadVotes
 

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/samber/lo"
-
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -63,28 +61,16 @@ type counts struct {
 func (p *Peer) Status(now clock.Time) Status {
 	p.advance(now)
 	own := p.ownTerm()
-	s := Status{
-		Self: p.self, RosterVersion: own.version(), Peers: own.rules.Roster.Len(), Sizes: own.rules.Roster.Sizes,
-		UpdateLag: p.lag(), RoundTrip: p.now.RoundTrip, Neighbours: p.neighbours(), Links: p.links.Len(),
-		Listed: p.feed.List.Len(), LogDamaged: p.disk.Damaged, Queues: append(p.inbox.Queues(), p.links.Queue()),
-		Counters: map[string]uint64{
-			"updates": p.counts.updates, "bans": p.counts.bans, "reports_saved": p.counts.savedReports,
-			"observations_taken": p.counts.takenMail, "observations_refused": p.counts.refusedMail,
-			"reports_expired_unsent": p.counts.expiredReports,
-		},
-	}
-	if s.ClockIsWrong = p.survey.ClockIsWrong(now); p.feed.NewestAt > 0 {
-		s.UpdateAge = now.Mono - p.feed.NewestAt
+	s := p.Describe(p.now, p.survey, own.rules.Roster, p.neighbours())
+	s.Self, s.Queues = p.self, append(p.inbox.Queues(), p.links.Queue())
+	s.Counters = map[string]uint64{
+		"updates": p.counts.updates, "bans": p.counts.bans, "reports_saved": p.counts.savedReports,
+		"observations_taken": p.counts.takenMail, "observations_refused": p.counts.refusedMail,
+		"reports_expired_unsent": p.counts.expiredReports,
 	}
 	for kind := wire.Reports; kind < wire.Kinds; kind++ {
 		s.Counters["received_bytes_"+kind.String()] = p.counts.receivedBytes[kind]
 	}
-	for _, id := range s.Neighbours {
-		if !p.heard(id) {
-			s.Silent = append(s.Silent, id)
-		}
-	}
-	s.Linked = lo.CountBy(s.Neighbours, p.links.IsUp)
 	s.HeldBack = p.heldBack()
 	s.Pace, s.Tempo = math.Round(10*p.now.Pace.PerSecond())/10, math.Round(10*p.now.Tempo)/10
 	if own.seated() {
