@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/member"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -46,35 +47,30 @@ func (p *Peer) noteRestored() {
 	}
 }
 
-// restored is Moment.Restored.
-func (p *Peer) restored(t *term) bool {
-	at := p.memory.restored
-	return t.version() <= at.Version && p.now.Epoch <= at.Epoch+keptEpochs+1
-}
-
 // started dates the start by the clock as it is now.
 func started(now clock.Time) time.Time { return now.Wall.Add(-now.Mono) }
 
-// forgetful is Moment.Forgetful. Until the peer has an epoch, such an update may yet come.
-func (p *Peer) forgetful(t *term) bool {
-	m := &p.memory
-	first := t.rules.Roster.FromEpoch
-	if p.mayHaveSavedEarly(t) {
+// memoryOf returns what a term's member may have lost.
+func (p *Peer) memoryOf(t *term) member.Memory {
+	m, first, early := &p.memory, t.rules.Roster.FromEpoch, p.mayHaveSavedEarly(t)
+	if early {
 		first = rules.Before(first, rules.Hold-1)
 	}
 	kept := t.kept || m.noted[t.version()] != 0 || m.since != 0 && m.since < first
-	return !kept && !p.cfg.FirstStart && started(p.now.Time).After(p.cfg.Genesis.Start) && (m.late || p.feed.Standing.Epoch == 0)
+	late := m.late || p.feed.Standing.Epoch == 0 // Until the peer has an epoch, such an update may yet come.
+	forgetful := !kept && !p.cfg.FirstStart && started(p.now.Time).After(p.cfg.Genesis.Start) && late
+	return member.Memory{
+		Forgetful:      forgetful,
+		ForgetfulEarly: forgetful && early,
+		Restored:       t.version() <= m.restored.Version && p.now.Epoch <= m.restored.Epoch+keptEpochs+1,
+		KnownIn:        min(t.openedIn, cmp.Or(m.noted[t.version()], t.openedIn)),
+	}
 }
 
 // mayHaveSavedEarly says whether, before this start, a term's member may have saved reports ahead of its version's first epoch: see refileAll.
 func (p *Peer) mayHaveSavedEarly(t *term) bool {
 	saves := t.version() > 1 && !t.rules.Continues(t.rules.Roster.FromEpoch-1)
 	return saves && p.cfg.Genesis.EpochAt(started(p.now.Time).Add(2*clock.Skew))+rules.Hold > t.rules.Roster.FromEpoch
-}
-
-// knownIn is Moment.KnownIn.
-func (p *Peer) knownIn(t *term) uint64 {
-	return min(t.openedIn, cmp.Or(p.memory.noted[t.version()], t.openedIn))
 }
 
 func (p *Peer) noteUpdate(made time.Time) {
