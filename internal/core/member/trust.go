@@ -137,10 +137,7 @@ type hearsay struct {
 func (m *Member) recall(epoch uint64, slots ...*slot) hearsay {
 	h := hearsay{epoch: epoch}
 	for _, s := range slots {
-		if packed, intact := m.disk.Read(epoch, s.ref); intact {
-			reports, _ := evidence.Unpack(packed) // These are the bytes that index was given.
-			h.reports = append(h.reports, reports[0])
-		}
+		h.reports = append(h.reports, m.disk.Reports(epoch, s.ref)...)
 	}
 	return h
 }

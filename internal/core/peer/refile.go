@@ -119,10 +119,7 @@ func (p *Peer) termFor(dated uint64) *term {
 func (p *Peer) shelved(epoch, key uint64) (reports []evidence.Report) {
 	if s := p.shelves[epoch]; s != nil {
 		for _, ref := range s.refs[key] {
-			if packed, intact := p.disk.Read(epoch, ref); intact {
-				read, _ := evidence.Unpack(packed) // These bytes were read before they were shelved.
-				reports = append(reports, read...)
-			}
+			reports = append(reports, p.disk.Reports(epoch, ref)...)
 		}
 	}
 	return reports

@@ -10,6 +10,7 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/reporter"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -224,11 +225,7 @@ func (p *Peer) undatedReport(item evidence.Item, epoch uint64) (Report, bool) {
 			if !counts {
 				dated = p.now.Epoch
 			}
-			home := t.rules.Assign(item).Home
-			return Report{
-				Report: evidence.Report{Item: item, Holder: p.self}, State: Pending, Epoch: dated,
-				RosterVersion: t.version(), CommitteeIndex: home, Committee: t.rules.Layout.Members(home),
-			}, true
+			return reportOf(t.rules, reporter.State{Report: evidence.Report{Item: item, Holder: p.self}}, dated), true
 		}
 	}
 	return Report{}, false

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -149,10 +151,5 @@ func (a *attempt) widen(now time.Duration, keepers int) {
 }
 
 func (r *Reporter) read(b *book, index int32) (evidence.Report, bool) {
-	packed, intact := r.disk.Read(b.epoch, b.records[index].report)
-	if !intact {
-		return evidence.Report{}, false
-	}
-	reports, _ := evidence.Unpack(packed) // These are the bytes that add was given.
-	return reports[0], true
+	return lo.First(r.disk.Reports(b.epoch, b.records[index].report))
 }

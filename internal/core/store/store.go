@@ -138,6 +138,13 @@ func (d *Disk) Read(epoch uint64, at Ref) ([]byte, bool) {
 	return bytes, true
 }
 
+// Reports is Read for bytes that were logged as packed reports. It gives none if the disk has lost them.
+func (d *Disk) Reports(epoch uint64, at Ref) []evidence.Report {
+	packed, _ := d.Read(epoch, at)
+	reports, _ := evidence.Unpack(packed)
+	return reports
+}
+
 // Drop deletes the files of the epochs before one.
 func (d *Disk) Drop(before uint64) {
 	_ = d.log.Drop(before) // A file that stays only takes room, and is dropped again at the next start.

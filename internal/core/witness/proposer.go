@@ -12,13 +12,6 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// proposer is this witness's own heads.
-type proposer struct {
-	ballots []*ballot
-	// proposedAt is, by kind, when it last did.
-	proposedAt map[int]time.Duration
-}
-
 // A ballot is one of this witness's heads, and the votes that have come for it.
 type ballot struct {
 	rules.Proposal

@@ -14,12 +14,6 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// voter is the heads that this witness has been asked to vote for.
-type voter struct {
-	hearings []*hearing
-	rations  map[asker]*flow.Bucket
-}
-
 type asker struct {
 	proposer roster.ID
 	kind     int

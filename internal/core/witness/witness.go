@@ -36,9 +36,13 @@ type Witness struct {
 	// restedAt is when it was last cut off, or its version had not begun. Every rank's wait begins again then.
 	restedAt time.Duration
 
-	voter
-	proposer
-	out role.Output
+	// hearings has the heads that it has been asked to vote for.
+	hearings []*hearing
+	rations  map[asker]*flow.Bucket
+	// ballots has its own, and proposedAt, by kind, when it last proposed one.
+	ballots    []*ballot
+	proposedAt map[int]time.Duration
+	out        role.Output
 }
 
 // New returns nil if the peer is no witness.
