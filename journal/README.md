@@ -86,7 +86,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [long-soak-second](long-soak-second.md) | two soaks of 9,000 seeds: slow clocks, slow machines, wiped majorities, too few links, lost probes |
 | [many-runs](many-runs.md) | what 200, 1,000 and 5,000 real processes and a third soak found |
 | [three-sites](three-sites.md) | this protocol on many machines, with loss of power, of disks and of a site |
-| [roster-change](roster-change.md) | what a roster change and a restart cost, and filing mail ahead of a version |
+| [roster-change](roster-change.md) | what a roster change and a restart cost, filing mail ahead of a version, and handing over only the rest |
 | [promise-check-of-protocol-6](promise-check-of-protocol-6.md), [promise-check-to-958722a](promise-check-to-958722a.md) | every run of the checks from outside, and what each found |
 | [two-unexplained-failures](two-unexplained-failures.md) | a small jury that liars held, and a scene whose cores were full |
 | [what-checks-each-promise](what-checks-each-promise.md) | the promises beside their tests |

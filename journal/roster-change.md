@@ -56,6 +56,41 @@ With that mended too, at `873f100e`:
 So the burst is gone, but we missed our aim of little more than calm, and none of this work gives way to first listings but a late version's backlog.
 Every version moves every peer and every item. Keeping the layout while only a few members come or go would remove the cost, and needs a new roster format.
 
+## Handing over only what nobody else sees to
+
+**Staging it.** `rosters` among 36 simulated peers, twelve to a slow core, loses items as 1,000 did. The handover costs a member as much in a small network as in a large one.
+Among 120 real processes in E, it doubled the Copies, and its checks were over two fifths of an ordinary peer's Ed25519.
+
+| option | why not, or what it gave |
+|---|---|
+| Keep the layout | Each version has a new seed, so that nobody picks a seat. Not built |
+| Push items with two holders, and pull the rest | It would be exact, but is a new exchange. Not built |
+| Fewer tries for all who stay on the roster | That gives up on a holder that lacked the version. Not built |
+| **Skip a holder while the member's new seat hears it file that epoch, or send a sum that agrees** (`95cddf89`) | One rule leaves the whole handover to leavers, late versions, and holders that fall silent |
+| **An old version's provers wait 4 s for the new one's** (`0b32f326`) | Both had proved the same recounts, to two juries |
+
+Each is one simulated run, with `--sites`.
+
+| cores' speed | code | flag p99 (s) | late | never listed |
+|--:|---|--:|--:|--:|
+| 0.22 | before | 58.9 | 14 | 14 |
+| | both, on two seeds | 5.4, 4.6 | 0 | 0 |
+| 0.20 | before, with no change of roster | 4.7 | 0 | 0 |
+| | before | 87.0 | 105 | 61 |
+| | skipping | 22.3 | 2 | 2 |
+| | both | 17.5 | 3 | 3 |
+
+So the provers' wait showed no clear gain by itself. `TestBusyMachinesGetThroughTwoRosterChanges` is the first row without the sites, where the old code broke only `stale`.
+
+**Among 1,000 on 112 cores,** at `55052cb9`, no item or count was late, and p99 was 8.6 s. One peer, on a machine that was 96% busy, was stale for too long.
+An ordinary peer took 3.2% of a core in calm, 4.1 in E, and 4.6 with three versions. Recounts in E's first half were 21 kB/s, against 31.
+
+**What it costs.** A holder may file ahead, lose every copy of a report, and then go. That report now has about 25 tries and not 40, and a liar on the holder's path can keep one member from trying.
+By arithmetic it then misses once in 7,000 at one hop, and once in 250 at two. It misses about once in 15 if only the home's tries count. Tallies ask both versions, and lose nothing.
+
+**What is left** is the second filing, which first listings in E need, and so does not give way to them; and the frames of two or three sets of links.
+To leave those reports unbatched would make every round's sums differ. To carry them on resting links would save about 20 frames of 280. We built neither.
+
 ## Wrong turns
 
 - We cut the handover to a fifth, as the holder had already sent the report. But [a leaver has not](bugs/a-leavers-report-was-not-handed-over.md), and one report in 600 was lost. `dcb0ace8` and `829074fc` undo that.

@@ -20,7 +20,7 @@ func (m *Member) TakeProbe(now role.Moment, probe wire.Message) (out []wire.Mess
 				own := m.indexes[epoch].account(probe.Origin).summed
 				if looked += len(own); theirs.Salt.Sum(own...) != sum {
 					missing.Ages |= 1 << age
-				} else {
+				} else if len(own) > 0 {
 					m.noteFiler(now, probe, epoch)
 				}
 			}
