@@ -5,7 +5,7 @@ That was a quarter to a third of a node's CPU. But four reports in five are of m
 
 **The rule.** Carriers and members take reports on trust, and verify a secret one in 32. A lane that brings one forgery is never trusted again.
 A member verifies what it counts, and what it sends of its own: batches, shares, proofs, answers and hand-overs. [The protocol](../docs/protocol-member.md) has it in full, and `member/trust.go` the code.
-Trust ends for an epoch that has four times the planned mail, so all the rooms and bounds of a flood are as they were.
+Trust ends for a holder who is out of room, so all the rooms and bounds of a flood are as they were. At first it ended for the whole epoch, which made [a cliff](bugs/full-machines-list-little.md#a-cliff-at-four-times-the-planned-mail).
 
 | option | outcome |
 |---|---|
@@ -23,6 +23,6 @@ Trust ends for an epoch that has four times the planned mail, so all the rooms a
 - *Delay a listing,* by spoiling a proof. An item's reports are verified before any proof of it is planned. At first recounts were [exempt](bugs/forgeries-misled-the-prover.md).
 
 **What failed.** At first, what was taken on trust used no holder's room. That gave every holder the whole common room besides its own, and the scenes of crowding could no longer be set up.
-Now it is charged like the rest. An epoch's first refusal has the member verify all of that epoch, 250 reports a tick, and forgeries give their room back.
+Now it is charged like the rest. A refusal has the member verify all of that holder's, looking at 250 reports a tick, and forgeries give their room back.
 
 **What is left.** The few forgeries that get in make their victim a little louder at that member, and its sums differ until the epoch closes.

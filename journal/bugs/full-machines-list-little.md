@@ -49,3 +49,27 @@ A relay that has fewer than 1,000 in its calls at a time is still slowed as befo
 |---|---|
 | Undo `95af1d3e`, at which the test turned | Its seed passes, by luck: two other seeds fail either way |
 | Hold earlier epochs' mail back while pressed, or at any slow tempo | No change |
+
+## A cliff at four times the planned mail
+
+`siege --rate 50` among 360 broke promises on a machine that was 73% busy on average. Members had refused reports room, so their epochs were beyond the common room.
+From there on a member [trusted](../trust.md) no report, and after one refusal it verified the whole epoch again. All members got there together, in each epoch's last seconds.
+The common room shrinks as the network grows, which is why smaller runs had not shown it.
+
+We gave 48 simulated peers, in committees of 16, the common room of 360. In the four seconds around the epoch's end, checking reports took 1.74% of a core, and the whole peer 3.93%.
+Trust now ends, and the audit is made, only for the holder who is out of room: 0.29% and 2.57%. Committees of 30 store twice as much. **The run of 360 was not repeated with this change alone.**
+
+## Why overfull machines do not recover from a cut
+
+These are the simulator's charges in `TestOverfullMachinesRecoverFromACut`, in hundredths of a per cent of a full-speed core. A peer's equal share of its machine is 142.
+
+| | the mean peer | the largest relay | machines busy | tempo | violations |
+|---|--:|--:|--:|--:|--:|
+| without the cut | 130 | 365, of which 256 only take its mail | 88 to 98% | about 3 | none; p99 6.0 s |
+| from 5 to 35 s after the heal | 142 | 207 | 98 to 100% | 4 | 133 listed, 216 count |
+
+So they carry the calm load, with 8% to spare, and the largest relay's machine with 2%. The cut saves little while it lasts: 116 to 130.
+After it, we reckon that the mail which could not cross takes 3 s of every machine. That is 37 s of the mean one's slack and 150 s of the fullest one's, where promise 1 leaves 40 s from the delivery.
+Meanwhile the cores are shared equally, and a large relay gets less than taking its mail costs. The largest ticks once a second and holds 5,600 reports back.
+
+This does not show that no fix exists, as saving could wait for listing. Ignoring the pace tenfold left 33 listed and 261 count, and added 5 stale. Cheaper nodes are what has moved this edge so far.

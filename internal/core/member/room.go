@@ -33,16 +33,15 @@ type limits struct {
 type rooms struct {
 	accounts map[roster.ID]*account
 	atHome   int
-	// crowded says that a holder has been refused room.
-	crowded bool
 }
 
 // An account is one holder's reports, verified or not.
 type account struct {
 	// stored counts those that are at home here, at their twin, and at a later fallback.
 	// Anyone can send a large relay's reports to all their fallbacks, and must crowd out none that are at home.
-	stored [rules.Keepers + 1]int32
-	strays int32
+	stored  [rules.Keepers + 1]int32
+	strays  int32
+	refused bool
 	// Until the epoch closes, these have their terms for the holder to probe for. Those at a later fallback are in no sum.
 	summed, slid []uint64
 }

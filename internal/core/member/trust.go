@@ -62,7 +62,7 @@ var allTrusted = slices.Repeat([]bool{true}, rules.MaxBatchReports)
 func (m *Member) Trust(from flow.Sender, came wire.Message, reports []evidence.Report) (trusted []bool) {
 	carried, n := came.Routed && came.To != m.seat.Self, len(reports)
 	switch c := m.trustIn(from.Link).of(m.lane(from.Link, came)); {
-	case *c == distrusted, came.Detoured, !carried && !m.calm(came.Epoch), slices.ContainsFunc(reports, m.isStrangers):
+	case *c == distrusted, came.Detoured, !carried && !m.haveRoom(came.Epoch, reports), slices.ContainsFunc(reports, m.isStrangers):
 		return nil
 	case *c < params.TrustAfter:
 		*c += credit(min(params.TrustAfter, n))
@@ -100,9 +100,11 @@ func (m *Member) distrust(link roster.ID, lane int) {
 	*t.of(lane) = distrusted
 }
 
-// calm says whether an epoch has no more than real mail makes, so that its reports may be taken on trust.
-func (m *Member) calm(epoch uint64) bool {
-	return m.indexOf(epoch).reports < m.limits.common && !m.limits.tight
+// haveRoom says whether none of some reports would be a guest. A forgery would not give that place back.
+func (m *Member) haveRoom(epoch uint64, reports []evidence.Report) bool {
+	x := m.indexOf(epoch)
+	isGuest := func(r evidence.Report) bool { return !m.limits.hasRoom(x, r.Holder, m.choice(r.Item)) }
+	return !m.limits.tight && (x.reports < m.limits.common || !slices.ContainsFunc(reports, isGuest))
 }
 
 // doubt returns the mark of a filing's reports.
@@ -182,12 +184,13 @@ func (m *Member) verifyItem(item uint64, epochs ...uint64) {
 	}
 }
 
-// audit verifies a tick's worth of an epoch in which a holder has been refused room. That holder's rounds bring the report again.
+// audit goes round an epoch's slots, and verifies those of holders who have been refused room. Their rounds bring the reports again.
 func (m *Member) audit(now role.Moment, epoch uint64, x *index) {
 	var slots []*slot
-	for x.crowded && x.audited < x.slots && len(slots) < now.Budget(params.TickReports)/4 {
-		if x.audited++; x.at(uint64(x.audited)).is(unverified) {
-			slots = append(slots, x.at(uint64(x.audited)))
+	for looks := now.Budget(params.TickReports) / 4; min(looks, x.unaudited) > 0; looks-- {
+		x.audited, x.unaudited = x.audited%x.slots+1, x.unaudited-1
+		if s := x.at(uint64(x.audited)); s.is(unverified) && x.account(s.holder).refused {
+			slots = append(slots, s)
 		}
 	}
 	m.verifySlots(epoch, slots)

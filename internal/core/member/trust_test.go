@@ -7,6 +7,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role/roletest"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -89,6 +90,22 @@ func TestTrustEndsWithAForgeryOrWithTightMemory(t *testing.T) {
 	}
 	if l.tickWith(params.TightBytes); trusts(honest) {
 		t.Error("it trusts though memory is tight")
+	}
+}
+
+func TestAnEpochOfMuchMailEndsTrustOnlyInHoldersWithoutRoom(t *testing.T) {
+	const flooder, other = 1, 2
+	l := newLarder()
+	for l.m.Queues()[0].Dropped == 0 {
+		l.hold(l.fresh(rules.MaxBatchReports, 0), flooder)
+	}
+	share := wire.Message{Kind: wire.Share, Period: network.Period(roletest.FirstEpoch)}
+	trusts := func(holder roster.ID) bool {
+		reports := slices.Repeat([]evidence.Report{network.Report(l.fresh(1, 0)[0], holder, roletest.FirstEpoch)}, rules.MaxBatchReports)
+		return slices.Contains(l.m.Trust(flow.Sender{Link: seats[1]}, share, reports), true)
+	}
+	if trusts(other); !trusts(other) || trusts(flooder) {
+		t.Errorf("it trusts the flooder: %v; another holder: %v", trusts(flooder), trusts(other))
 	}
 }
 
