@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -74,9 +73,6 @@ func lateHome(t *testing.T) (w *world, liars []roster.ID) {
 
 func TestLiarsWhoHoldACommitteeDoNotPressItsMembers(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "A130", `has a tempo of`) {
-		return
-	}
 	w, liars := lateHome(t)
 	for _, id := range w.others(16, liars) {
 		if tempo := w.status(id).Tempo; tempo > params.PressedTempo {

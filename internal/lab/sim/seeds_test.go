@@ -70,6 +70,9 @@ func TestSeedsWithASlowPeerCatchingUp(t *testing.T) {
 	needSeedsToPass(t, 102397, 104161, 108753, 108757)
 }
 
+// Liars who echo late are the median mate in half of a jury, whose other half cannot certify a count alone.
+func TestTheSeedWithLateLiarsInHalfOfAJury(t *testing.T) { needSeedsToPass(t, 8100191) }
+
 // All nine members of one committee lie, and bury its items.
 func TestASeedWithAWholeCommitteeOfLiars(t *testing.T) { needSeedsToPass(t, 6360) }
 
