@@ -119,7 +119,9 @@ func (c *withClearings) Tick(now clock.Time) peer.Effects {
 
 func (c *withClearings) Standing() peer.Standing {
 	standing := c.Machine.Standing()
-	standing.Gaps = standing.Gaps || c.exchange.Behind()
+	if c.exchange.Behind() {
+		standing.Withheld = "clearings may be missing"
+	}
 	return standing
 }
 

@@ -58,7 +58,7 @@ func TestACurrentMachineIsStaleUntilItsNeighboursHaveOfferedTheirPleas(t *testin
 	n := &node{home: &home.Home{Dir: t.TempDir(), Genesis: w.Genesis}, log: slog.New(slog.DiscardHandler)}
 	m := n.addClearings(seated{script, rulestest.Must(roster.NewChain(w.Genesis, w.Version.Network, w.Roster))}, now)
 	m.LinkUp(now, 1)
-	if fx := m.Tick(now); len(fx.Frames) != 1 || m.Standing().Stale(now) == "" {
+	if fx := m.Tick(now); len(fx.Frames) != 1 || m.Standing().Stale(now) != "clearings may be missing" {
 		t.Fatalf("it sends %v, and stands at %+v", fx.Frames, m.Standing())
 	}
 	noOffers := []byte{0, 2, 1}

@@ -58,3 +58,17 @@ func TestAPeerThatWasOutvotedDeniesNothingThatItHasYetToSync(t *testing.T) {
 		t.Error("it believes a list that lacks what has just made it level")
 	}
 }
+
+func TestEachCauseOfStalenessHasItsOwnWords(t *testing.T) {
+	for want, s := range map[string]feed.Standing{
+		"":                  {},
+		"the list has gaps": {Gaps: true},
+		"the node was paused, or its clock leapt": {AwakeUntil: time.Second},
+		"the node's own reason":                   {Withheld: "the node's own reason"},
+	} {
+		s.Epoch, s.HeardUntil, s.CurrentUntil = 1, time.Hour, time.Hour
+		if got := s.Stale(clock.Time{Mono: time.Minute}); got != want {
+			t.Errorf("it says %q, want %q", got, want)
+		}
+	}
+}
