@@ -20,16 +20,11 @@ func newCheck() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "check FINGERPRINT...",
 		Short: "Ask a node whether items are popular",
-		Args:  cobra.MinimumNArgs(1),
+		Args:  cobra.MatchAll(cobra.MinimumNArgs(1), noFiles),
 	}
 	a := newAsker(cmd)
 	scheme := cmd.Flags().String("scheme", "", "the kind of evidence (default: whichever lists the item)")
 	cmd.RunE = func(cmd *cobra.Command, fingerprints []string) error {
-		for _, name := range fingerprints {
-			if _, err := hex.DecodeString(name); err != nil && isFile(name) {
-				return fmt.Errorf("%s is a file; to ask about the message in it: tallyfold check $(tallyfold fingerprint %[1]s)", name)
-			}
-		}
 		return refusals(ask(cmd, a, func(ctx context.Context, c *client.Client) (client.Results, error) {
 			return lookUp(ctx, c, asListed(fingerprints), *scheme)
 		}, showResults))
@@ -91,4 +86,14 @@ func weight(r client.Result) int {
 		return 1
 	}
 	return 0
+}
+
+// noFiles refuses a message that is given in place of its fingerprint.
+func noFiles(cmd *cobra.Command, fingerprints []string) error {
+	for _, name := range fingerprints {
+		if _, err := hex.DecodeString(name); err != nil && isFile(name) {
+			return fmt.Errorf("%s is a file; to ask about the message in it: %s $(tallyfold fingerprint %[1]s)", name, cmd.CommandPath())
+		}
+	}
+	return nil
 }

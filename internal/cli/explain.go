@@ -35,7 +35,7 @@ func newExplain() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "explain FINGERPRINT",
 		Short: "Ask a node why an item is listed, remembered or cleared, and export the certificate",
-		Args:  cobra.ExactArgs(1),
+		Args:  cobra.MatchAll(cobra.ExactArgs(1), noFiles),
 	}
 	a := newAsker(cmd)
 	scheme := cmd.Flags().String("scheme", "", "the kind of evidence (default: whichever lists the item)")

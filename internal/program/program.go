@@ -29,11 +29,12 @@ func Run(name, purpose string, commands ...*cobra.Command) int {
 	root := &cobra.Command{Use: name, Short: purpose, Version: Version(), SilenceUsage: true, SilenceErrors: true}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		if strings.Contains(err.Error(), "time: ") { // The flag's own error, which has no type.
-			return fmt.Errorf("%w; give hours, minutes or seconds, such as 168h for a week", err)
+			return fmt.Errorf("%w; give days, hours, minutes or seconds, such as 7d or 90m", err)
 		}
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
 	root.AddCommand(commands...)
+	allowDays(root)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", name, err)
 		if errors.Is(err, ErrTemporary) {

@@ -82,6 +82,9 @@ func ofFile(file []byte, signer string) (keys [][]byte, err error) {
 		if messages++; messages > 1 {
 			return errors.New("this is a mailbox; save the one message that is to be cleared")
 		}
+		if !mailbox.IsMessage(m.Raw) { // Its keys would be published, and use up the room for requests.
+			return errors.New("this is not mail; save the whole message, with its header, as an .eml file")
+		}
 		keys = Of(m.Raw, signer)
 		return nil
 	})
