@@ -33,7 +33,7 @@ var (
 		automatische_antwort abwesen unzustellbar automatisch_antwoord réponse_automatique non_remis
 		respuesta_automática resposta_automática risposta_automatica autosvar автоответ 自动回复 自動応答 自動返信`)
 	// awayCues are in the first words of an automatic reply.
-	awayCues = cuesOf(`automatic_re automated_re auto-reply out_of_office out_of_the_office away_from_the on_vacation annual_leave
+	awayCues = cuesOf(`automatic_re automated_re auto-reply out_of_office out_of_the_office away_from_the away_from_my_desk am_away_until on_vacation annual_leave
 		abwesen nicht_im_büro suis_absent fuera_de_la_oficina fuori_ufficio afwezig`)
 
 	// bannerCues and footerCues are in the first words of what a gateway or a mail program puts above and below a letter.

@@ -26,6 +26,8 @@ type page struct {
 	// hiddenWords are hidden by an inline style. insists says that a style sheet overrules such styles.
 	hiddenWords int
 	insists     bool
+	// conditional says that a comment has a letter's worth of words that only Outlook shows.
+	conditional bool
 }
 
 func (p *page) read(r io.Reader) {
@@ -37,6 +39,8 @@ func (p *page) read(r io.Reader) {
 			return
 		case html.TextToken:
 			p.write(tokens.Text())
+		case html.CommentToken:
+			p.conditional = p.conditional || showsWords(tokens.Raw())
 		case html.StartTagToken, html.SelfClosingTagToken:
 			p.open(tokens, kind == html.SelfClosingTagToken)
 		case html.EndTagToken:
@@ -59,6 +63,21 @@ func (p *page) write(text []byte) {
 			p.hiddenWords++
 		}
 	}
+}
+
+// showsWords says whether a comment is a conditional one, with enough words for a letter between two of its tags.
+func showsWords(comment []byte) bool {
+	rest, conditional := bytes.CutPrefix(comment, []byte("<!--[if"))
+	for conditional && len(rest) > 0 {
+		var text []byte
+		_, rest, _ = bytes.Cut(rest, []byte(">"))
+		text, rest, _ = bytes.Cut(rest, []byte("<"))
+		text = bytes.TrimSpace(text)
+		if isStyle := bytes.IndexByte(text, '{') >= 0; !isStyle && len(bytes.Fields(text[:min(len(text), sentencesBytes)])) >= letterWords {
+			return true
+		}
+	}
+	return false
 }
 
 func isCode(tag atom.Atom) bool { return tag == atom.Style || tag == atom.Script || tag == atom.Title }

@@ -50,11 +50,11 @@ func isReply(h textproto.MIMEHeader) bool {
 }
 
 // mayBeAllWrapping says that the text opens as a footer, or as a banner above a link or a picture,
-// or that a style sheet may show words that were not read.
+// that the letter may be all names and numbers, or that some mail program may show words that were not read.
 func (b *body) mayBeAllWrapping(first string) bool {
 	banner := hasCue(first, bannerCues)
 	return hasCue(first, footerCues) || banner && len(b.files) > 0 || slices.ContainsFunc(b.pages, func(p *page) bool {
-		return banner && p.text.showsSoon || p.insists && p.hiddenWords >= letterWords
+		return banner && p.text.showsSoon || p.text.hasKeylessLetter() || p.conditional || p.insists && p.hiddenWords >= letterWords
 	})
 }
 

@@ -61,6 +61,10 @@ func TestMailThatIsOnePersonsIsSparedAndKeepsItsTraits(t *testing.T) {
 		"a link below a bare banner": "\r\n" + caution + "\r\nhttps://video.example/watch?v=a" + footer,
 		"a footer with no rule":      "Subject: Call me" + footer,
 		"a word and a footer":        "\r\nOK\r\n-- " + footer,
+		"a letter of figures":        "\r\n" + sentence + "\r\n120/80 118/79 131/85 122/81 119/77 125/82" + footer,
+		"one with names, at the end": "\r\n" + sentence + "\r\nAda 3, Bram 12, Dev 7",
+		"one that Outlook shows":     asHTML + sentence + "<!--[if mso]><p>Could you feed the cat tomorrow?</p><![endif]-->",
+		"a note of absence":          "Subject: Re: Plans\r\n\r\nI am away from my desk this week. " + sentence,
 		"a word and a citation":      "\r\nThanks\r\n> " + sentence,
 	} {
 		if m := describe([]byte(message), ""); !m.Spared || m.Reply || len(m.Traits) < len(passageOrders) {
@@ -71,14 +75,16 @@ func TestMailThatIsOnePersonsIsSparedAndKeepsItsTraits(t *testing.T) {
 
 func TestOrdinarySpamIsNotSpared(t *testing.T) {
 	for name, message := range map[string]string{
-		"not automatic":   "Auto-Submitted: no\r\n\r\n" + sentence,
-		"a link":          "\r\n" + sentence + "Order at https://shop.example/sale",
-		"a tracked link":  "\r\n" + sentence + "Order at https://shop.example/c/x7Kq92mPz4Lw8Rt1",
-		"a price":         "\r\n" + sentence + "Order now, for $19.99, until the end of 2027.",
-		"a random token":  "\r\n" + sentence + "9f86d081884c7d659a2feaa0c55ad015",
-		"a file":          multipart + "--b\r\n\r\n" + sentence + pdf,
-		"a later picture": asHTML + sentence + designedPage,
-		"a signature":     "\r\n" + sentence + "-- " + footer,
+		"not automatic":      "Auto-Submitted: no\r\n\r\n" + sentence,
+		"a link":             "\r\n" + sentence + "Order at https://shop.example/sale",
+		"a tracked link":     "\r\n" + sentence + "Order at https://shop.example/c/x7Kq92mPz4Lw8Rt1",
+		"a price":            "\r\n" + sentence + "Order now, for $19.99, until the end of 2027.",
+		"a random token":     "\r\n" + sentence + "9f86d081884c7d659a2feaa0c55ad015",
+		"a file":             multipart + "--b\r\n\r\n" + sentence + pdf,
+		"a later picture":    asHTML + sentence + designedPage,
+		"five figures":       "\r\n" + sentence + "in sizes 6, 8, 10, 12, 14",
+		"styles for Outlook": asHTML + "<!--[if mso]><style>td, th, p, a { margin: 0 }</style><table><tr><td><![endif]-->" + sentence,
+		"a signature":        "\r\n" + sentence + "-- " + footer,
 	} {
 		if !canBeMarked(message) {
 			t.Errorf("%s: %s", name, Read([]byte(message)).Spared)

@@ -72,6 +72,10 @@ type text struct {
 	showsSoon bool
 	// ruledAt is the number of words before the latest ruled line.
 	ruledAt int
+	// skipped and capitals count the tokens that are no words, and the capitalised words, since the last other word.
+	skipped, capitals int
+	// keyless says that an earlier such run could be a letter, of which nothing reaches the copy key.
+	keyless bool
 	// start is the text as it was written. It decides only whether the message is spared, and reaches no key.
 	start []byte
 }
@@ -101,6 +105,16 @@ type token struct {
 func (t *text) full() bool { return len(t.words) >= maxWords || t.unspacedRead >= maxUnspacedRunes }
 
 func (t *text) isOpening() bool { return len(t.words) < letterWords }
+
+// hasKeylessLetter says that enough tokens in a row for a letter are all names, numbers or codes.
+// They must come as soon as a letter below a banner does: later ones are an address.
+func (t *text) hasKeylessLetter() bool {
+	leftOut := t.skipped
+	if t.capitals <= nameWords {
+		leftOut += t.capitals
+	}
+	return t.keyless || leftOut >= letterWords && len(t.words)-t.capitals < briefWords
+}
 
 // show notes a link or a picture.
 func (t *text) show() {
@@ -362,13 +376,18 @@ func (t *text) takeToken() {
 	}
 	// A word such as KQWZ or kQwz among ordinary ones may be a one-time code that happens to have no digit.
 	code := k.lateCapital && !t.shouting && k.letterCount >= leastCodeLetters
-	if t.shouting = k.lateCapital; !code {
+	if t.shouting = k.lateCapital; code {
+		t.skipped++
+	} else {
 		t.addWord(word{hash: hash(k.letters), capital: k.capital})
 	}
 }
 
 // skip notes a token that is no word.
 func (t *text) skip(k token) {
+	if k.letterCount+k.digits > 0 {
+		t.skipped++
+	}
 	switch {
 	case k.link && !k.address:
 		t.show()
@@ -398,6 +417,11 @@ func (t *text) addUnspaced(r rune) {
 
 func (t *text) addWord(w word) {
 	t.noise = 0
+	if w.capital {
+		t.capitals++
+	} else {
+		t.keyless, t.skipped, t.capitals = t.hasKeylessLetter(), 0, 0
+	}
 	if t.full() || slices.Contains(t.filler, w.hash) {
 		return
 	}
