@@ -171,6 +171,7 @@ func (j *Juror) gather(now role.Moment) {
 			j.send(m)
 		}
 	}
+	j.requestBacklog(now)
 	j.hedge(now)
 	j.tell()
 }

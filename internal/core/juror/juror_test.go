@@ -405,8 +405,8 @@ func TestAPressedLeadKeepsUpWithRecounts(t *testing.T) {
 	}
 }
 
-// Recounts must neither starve behind late listings and slow ballots, nor take more than was planned for them.
-func TestAPressedLeadProposesRecountsAtThePlannedRate(t *testing.T) {
+// Recounts must not starve behind late listings and slow ballots. A backlog goes only at more than the planned rate.
+func TestAPressedLeadProposesRecountsBeyondThePlannedRate(t *testing.T) {
 	const seconds, perTick, ballotTakes = 20, 12, 4 * time.Second
 	s, _ := begin()
 	s.Now.Pressed = true
@@ -438,7 +438,7 @@ func TestAPressedLeadProposesRecountsAtThePlannedRate(t *testing.T) {
 			s.j.TakeUpdate(s.Now, u)
 		}
 	}
-	if planned := seconds * network.Roster.Sizes.PlannedListings; 5*proposed < 4*planned || proposed > planned+rules.MaxEntries/2 {
+	if planned := seconds * network.Roster.Sizes.PlannedListings; 10*proposed < 11*planned {
 		t.Errorf("it proposed %d recounts, where %d were planned", proposed, planned)
 	}
 }

@@ -67,8 +67,20 @@ func (j *Juror) TakeOffer(now role.Moment, m wire.Message, o rules.Offer) (out [
 		if j.demanded(now, p.key) || early && in.queue.WouldKeep(price, p.lot(), waitingBytes(len(holders)*evidence.Bytes)) {
 			return j.request(now, p)
 		}
+		if j.linked && last.request == nil && !m.Loud && j.unrequested.Len() < params.MaxOffers {
+			j.unrequested.Push(p)
+		}
 	}
 	return nil
+}
+
+// requestBacklog sends for what was offered while the juror was stuck, as fast as it verifies. A member's next offer may be most of an epoch away.
+func (j *Juror) requestBacklog(now role.Moment) {
+	for n := 0; n < params.Overlap && j.unrequested.Len() > 0 && !j.stuck && j.recounts.queue.State("").Waiting < params.Overlap; n++ {
+		if p := j.unrequested.Pop(); !j.knows(p) {
+			j.send(j.request(now, p)...)
+		}
+	}
 }
 
 // quietest returns as many holders as a listing takes. For a recount it returns all that are quiet, with as many others as those can pay for.

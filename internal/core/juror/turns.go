@@ -80,7 +80,9 @@ func (j *Juror) due(now role.Moment, w *waiting) time.Duration {
 	switch {
 	case w.class == listing: // After a lull it waits only a gap, for the other members' proofs.
 		at = max(w.since+params.Gap, min(at, j.beatAt+wait))
-	case w.class != recount || j.rank != j.lead:
+	case w.class == recount:
+		step *= 3
+	default:
 		at, step = w.since+now.Stretch(wait), 3*step
 	}
 	if j.rank != j.lead {

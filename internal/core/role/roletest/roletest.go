@@ -9,7 +9,6 @@
 //	wait 10s           ticks pass for so long; whatever the role does is shown once
 //	epoch 7            the clocks jump to the start of an epoch
 //	congest            the peer is pressed from now on
-//	hold-back          the pace is 50 reports a second from now on
 //	disconnect         most neighbours fall silent, until connect
 //	sync               the disk is synced; or in two steps, start-sync and end-sync
 //	crash              the role starts again from what was synced
@@ -28,7 +27,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
-	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
@@ -88,7 +86,6 @@ func (s *Stage) Begin(self roster.ID, r Role, own transcript.Verbs) transcript.V
 	}
 	own["connect"] = func(*transcript.Command) { s.Now.Connected = true }
 	own["disconnect"] = func(*transcript.Command) { s.Now.Connected = false }
-	own["hold-back"] = func(*transcript.Command) { s.Now.Pace = flow.PaceOf(50) }
 	own["congest"] = func(*transcript.Command) { s.Now.Pressed = true }
 	own["sync"] = func(*transcript.Command) { s.startSync(); s.endSync() }
 	own["start-sync"] = func(*transcript.Command) { s.startSync() }
