@@ -21,8 +21,9 @@ type narrowing struct {
 }
 
 // noteWidening takes a certified ballot that was first put to the narrow part alone. While pressed, late votes do not show that any were withheld.
+// Nor do those for a pulse: a new jury refuses its first until it has listed what the last one left.
 func (j *Juror) noteWidening(now role.Moment, b *ballot) {
-	if b.began >= j.wideUntil && !now.Pressed && !j.jury.NarrowCarries(b.update.Update().Signed) {
+	if b.began >= j.wideUntil && !now.Pressed && !b.IsPulse() && !j.jury.NarrowCarries(b.update.Update().Signed) {
 		j.wideFor = max(2*j.wideFor, params.FirstWidening)
 		j.wideUntil = now.Mono + j.wideFor
 	}
