@@ -73,3 +73,16 @@ func TestAPeerThatLearnsLateOfItsDropIsStaleUntilTheNextUpdate(t *testing.T) {
 		r.expectStale(t, false, "after an update")
 	})
 }
+
+// A member asks for rosters only once nothing else keeps it stale, so it names any other cause first.
+func TestAMissedRosterIsNamedLast(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.tick(func() { r.driver.absence = &absence{returned: make(chan struct{}, 1)} })
+		for _, step := range [][2]string{{"another cause", "another cause"}, {"", "a newer roster may have been missed"}} {
+			r.tick(func() { r.standing = r.current(); r.standing.Withheld = step[0] })
+			if standing, now := r.driver.Standing(); standing.Stale(now) != step[1] {
+				t.Errorf("it says %q, want %q", standing.Stale(now), step[1])
+			}
+		}
+	})
+}

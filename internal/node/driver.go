@@ -213,7 +213,7 @@ func (d *driver) sync() {
 func (d *driver) publish(now clock.Time) {
 	standing := d.machine.Standing()
 	if d.absence != nil && d.absence.doubts(d.machine, *d.standing.Load(), now, d.genesis.EpochAt(now.Wall)) {
-		standing.Withheld = "a newer roster may have been missed"
+		standing.Withheld = cmp.Or(standing.Withheld, "a newer roster may have been missed")
 	}
 	d.standing.Store(&standing)
 	was, is := d.announced, news{standing.Epoch, d.list.Cursor(), cmp.Or(standing.Stale(now), d.list.Doubt().Why)}
