@@ -72,3 +72,20 @@ func TestEachCauseOfStalenessHasItsOwnWords(t *testing.T) {
 		}
 	}
 }
+
+// With an empty log and a clock that has been set back, only its neighbours show which epoch it may have answered with.
+func TestAPeerDoesNotBeginWithAnEarlierEpochThanItsNeighbours(t *testing.T) {
+	for theirs, want := range map[uint64]uint64{1: 1, 2: 0} {
+		disk := store.New(&rulestest.Log{})
+		f := feed.New(disk, feed.Owner{Genesis: network.Genesis, Wants: func(wire.Period) bool { return true }})
+		now := role.Moment{Time: clock.Time{Wall: network.Genesis.Start}.Add(params.Fresh), Epoch: 1}
+		f.Take(now, network.Update(network.Head(rules.FirmHead, now.Wall)), juries)
+		disk.StartSync(now.Mono)
+		disk.EndSync(nil)
+		f.Synced()
+		f.Standing.Gaps = false
+		if f.Judge(now, route.Survey{HeardUntil: time.Hour, Epoch: theirs}, network.Version); f.Standing.Epoch != want {
+			t.Errorf("beside neighbours of epoch %d it has epoch %d, want %d", theirs, f.Standing.Epoch, want)
+		}
+	}
+}

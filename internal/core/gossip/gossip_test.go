@@ -217,6 +217,23 @@ func TestLiarsThatOfferAndDoNotServeCostOneTimeoutEach(t *testing.T) {
 	})
 }
 
+func TestInAHurryNobodyWaitsForALiarsTimeout(t *testing.T) {
+	m := newMesh(gossip.Batches, 3)
+	m.nodes[1].withholds = true
+	for id := roster.ID(1); id <= 2; id++ {
+		m.nodes[id].add(thing(0))
+		m.link(0, id, true)
+		m.run(4 * roundTrip)
+	}
+	if m.nodes[0].size() != 0 {
+		t.Fatal("setting up: the liar has not held the batch up")
+	}
+	m.nodes[0].Hurry(m.now)
+	if m.run(2 * roundTrip); m.nodes[0].size() != 1 {
+		t.Error("it has not asked the other partner")
+	}
+}
+
 // Node 1 serves every other update, and always announces first.
 func TestALiarThatServesSomeUpdatesDelaysOnlyOne(t *testing.T) {
 	m := newMesh(gossip.Updates, 3)

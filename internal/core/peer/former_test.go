@@ -88,6 +88,12 @@ func TestAnUpdateThatOnlySomeTookStopsNoHeads(t *testing.T) {
 	})
 }
 
+// Five of eleven are too few for a head. But with those who signed the update, they are most of its jury.
+func TestJurorsWhoTookAnUpdateSecondIt(t *testing.T) {
+	c, entry := disputeAnUpdate(t, 5, []int{11})
+	check(t, c.until(c.nodes[:11], lists(entry.Item, entry.Count)))
+}
+
 // disputeAnUpdate has the first few of twelve peers take one that the rest refuse, and then runs for twelve seconds.
 func disputeAnUpdate(t *testing.T, takers int, down []int) (*cluster, rules.Entry) {
 	const dropped = 11
