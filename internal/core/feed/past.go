@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/rules"
 )
@@ -64,10 +66,7 @@ func (f *Feed) sum(head rules.Proposal) (past []rules.Ref, added []*record, made
 		past = parent.past
 	}
 	added = f.beyond(parent, head)
-	refs := make([]rules.Ref, len(added))
-	for i, r := range added {
-		refs[i] = f.refOf(r)
-	}
+	refs := lo.Map(added, func(r *record, _ int) rules.Ref { return f.refOf(r) })
 	past, made = rules.Sum(past, refs, head.Time)
 	return past, added, made
 }

@@ -27,13 +27,11 @@ func (s *shelf) latest() []news {
 	return s.news[max(0, len(s.news)-maxNoted):]
 }
 
-// learn notes that a partner knows of a thing, and says whether that is new.
-func (n *news) learn(peer roster.ID) bool {
-	knew := slices.Contains(n.knownTo, peer)
-	if !knew {
+// learn notes that a partner knows of a thing.
+func (n *news) learn(peer roster.ID) {
+	if !slices.Contains(n.knownTo, peer) {
 		n.knownTo = append(n.knownTo, peer)
 	}
-	return !knew
 }
 
 func (s *Set) takeAnnouncement(now time.Duration, from roster.ID, m wire.Message) {

@@ -53,7 +53,7 @@ func (m *Member) noteFiler(now role.Moment, came wire.Message, epoch uint64) {
 func (m *Member) HandOver(now role.Moment, to *Member) (out []wire.Message) {
 	if m.handover == nil {
 		const headroom = 4 // times what the planned mail needs
-		rate := headroom * rules.Keepers * params.Handovers * float64(m.seat.Sizes().PlannedMail) * m.seat.Rules.Rate()
+		rate := headroom * rules.Keepers * params.Handovers * m.seat.PlannedMail()
 		m.handover = &handover{sweptTo: now.Mono, passing: flow.NewBucket(rate, rules.MaxBatchReports)}
 	}
 	h, first := m.handover, rules.Before(to.seat.Rules.Roster.FromEpoch, rules.Hold-1)
@@ -76,7 +76,7 @@ func (m *Member) HandOver(now role.Moment, to *Member) (out []wire.Message) {
 
 // sweep queues the batches, of the open epochs from one on, whose names the member has passed since it last did.
 func (m *Member) sweep(now role.Moment, firstEpoch uint64) {
-	h, seats := m.handover, float64(len(m.seat.Router.Mates)+1)
+	h, seats := m.handover, float64(m.seat.Seats())
 	lap := seats * float64(m.seat.EpochLength()) / params.Handovers
 	// The wall clock keeps the seats apart, whenever each has started.
 	here := float64(now.Wall.Sub(m.seat.Rules.Genesis.Start))/lap + float64(m.seat.Router.Place.Seat)/seats

@@ -85,8 +85,8 @@ func (rs *rooms) book(s *slot, reports int32) (terms *[]uint64) {
 
 func newLimits(seat role.Seat) limits {
 	epoch, rate := seat.EpochLength().Seconds(), seat.Rules.Rate()
-	peers, seats := float64(seat.Rules.Roster.Len()), float64(len(seat.Router.Mates)+1)
-	planned := float64(seat.Sizes().PlannedMail) * rate // for each peer, and so for each seat
+	peers, seats := float64(seat.Rules.Roster.Len()), float64(seat.Seats())
+	planned := seat.PlannedMail() // for each peer, and so for each seat
 	flood := params.FloodFactor * planned
 	// In a network of very few, the most that five relays can take is more than that.
 	busiest := 5 * (params.MailPerSecond + params.MailBurst/epoch) * rate / peers

@@ -23,7 +23,7 @@ type sharer struct {
 }
 
 func newSharer(seat role.Seat) sharer {
-	rate := params.ShareRate * float64(seat.Sizes().PlannedMail) * seat.Rules.Rate()
+	rate := params.ShareRate * seat.PlannedMail()
 	return sharer{shares: flow.NewBucket(rate, max(rate*seat.EpochLength().Seconds()/2, float64(2*seat.Sizes().Need)))}
 }
 

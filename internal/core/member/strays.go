@@ -40,7 +40,7 @@ type restingStray struct {
 }
 
 func newStrays(seat role.Seat) strays {
-	rate := params.PassRate * float64(seat.Sizes().PlannedMail) * seat.Rules.Rate()
+	rate := params.PassRate * seat.PlannedMail()
 	return strays{due: flow.NewRanked[stray](0), passing: flow.NewBucket(rate, max(2*rate, rules.MaxBatchReports))}
 }
 
@@ -61,8 +61,8 @@ func (m *Member) strayPrice(s stray) float64 {
 	if m.indexes[s.epoch] == nil {
 		return 0
 	}
-	all, lap := m.indexes[s.epoch].account(s.holder).strays, m.distance(s.ticket)+m.seats()*s.passes
-	return math.Log1p(float64(all) * float64(1+lap) / float64(m.seats()))
+	all, lap := m.indexes[s.epoch].account(s.holder).strays, m.distance(s.ticket)+m.seat.Seats()*s.passes
+	return math.Log1p(float64(all) * float64(1+lap) / float64(m.seat.Seats()))
 }
 
 // passStrays passes on those that are due. It gives one up only once its epoch has surely closed: a clock may be put back.

@@ -133,13 +133,13 @@ func (m *Member) enqueueLeftovers(now role.Moment, epoch uint64, x *index) {
 func (m *Member) rank(holder roster.ID) int {
 	layout := m.seat.Rules.Layout
 	first, _ := layout.Place(layout.At(m.seat.Committee(), layout.PlaceOf(holder).Seat))
-	return (m.seat.Router.Place.Seat + m.seats() - first.Seat) % m.seats()
+	return (m.seat.Router.Place.Seat + m.seat.Seats() - first.Seat) % m.seat.Seats()
 }
 
 // distance returns how many seats this member is after the one that a ticket names. Most
 // members have the same backlog, and would all batch the same part of it if they all had the same prices.
 func (m *Member) distance(t evidence.Ticket) int {
-	return (m.seat.Router.Place.Seat + m.seats() - int(uint32(t)%uint32(m.seats()))) % m.seats()
+	return (m.seat.Router.Place.Seat + m.seat.Seats() - int(uint32(t)%uint32(m.seat.Seats()))) % m.seat.Seats()
 }
 
 // spareWait lasts until the first member's batch should have come. The others then step in one by one,
@@ -149,7 +149,7 @@ func (m *Member) spareWait(now role.Moment, rank int, urgent bool) role.Wait {
 	// Heartbeats pass every queue, so their round trip does not show those.
 	hop := params.Tick + now.RoundTrip/2 + now.Slow(params.LateMessage) - params.LateMessage
 	wait := 2*hop + time.Duration(rank-1)*hop/seatsPerHop
-	first := (m.seat.Router.Place.Seat + m.seats() - rank) % m.seats()
+	first := (m.seat.Router.Place.Seat + m.seat.Seats() - rank) % m.seat.Seats()
 	if !urgent && m.heard(m.seat.Rules.Layout.At(m.seat.Committee(), first)) {
 		_, untilNext := m.turnOf(now, first)
 		wait += untilNext
@@ -246,7 +246,7 @@ func (m *Member) takeTurn(now role.Moment) {
 	}
 	m.sortOut(now)
 	// If it lacks batches which most of its mates have, to batch spares would only make those later.
-	lags := now.Pressed && 2*m.mates(func(mate roster.ID) bool { return !m.Batches.Level(now.Mono, mate) }) >= m.seats()
+	lags := now.Pressed && 2*m.mates(func(mate roster.ID) bool { return !m.Batches.Level(now.Mono, mate) }) >= m.seat.Seats()
 	due, room := map[uint64][]arrival{}, now.Budget(params.TickReports)
 	m.waiting = slices.DeleteFunc(m.waiting, func(a arrival) bool {
 		if room == 0 || !a.spare.Over(now) || lags && a.isSpare() && a.want < wantsReceiptSoon || !m.batching.Take(now.Mono) {

@@ -159,7 +159,7 @@ func (p *Peer) redateClaims() {
 	for room := p.now.Budget(params.TickReports) / 8; room > 0 && doubted.Len() > 0; room-- {
 		c := doubted.Front()
 		isSet := p.dateOf(c).Sub(c.wall).Abs() > clock.Skew
-		if !p.outlived(c, rules.Window) && (!p.trustsClock() || !isSet && !p.survey.Compared() || isSet && !p.sign(c)) {
+		if !p.aged(c, rules.Window) && (!p.trustsClock() || !isSet && !p.survey.Compared() || isSet && !p.sign(c)) {
 			return
 		}
 		doubted.Pop()
@@ -171,11 +171,6 @@ func (p *Peer) doubt(item evidence.Item, date time.Time) {
 	if !p.survey.Compared() {
 		p.undated.doubted.Push(undatedClaim{holding: holding{item: item}, wall: date, mono: p.now.Mono - p.now.Wall.Sub(date)})
 	}
-}
-
-// outlived is aged, where that is certain. The age of a claim from before this start rests on the wall clock.
-func (p *Peer) outlived(c undatedClaim, epochs time.Duration) bool {
-	return !c.replayed && p.aged(c, epochs)
 }
 
 // aged says that a claim's epoch, and so many after it, seem to be over.
