@@ -56,6 +56,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [one-loop](one-loop.md) | probes are answered only if something is wrong, and a carrier says who is down |
 | [longer-turns](longer-turns.md) | members batch and seal less often, above all at a slow tempo |
 | [repair-budget](repair-budget.md) | all repairs take turns at one budget, which lateness cannot raise |
+| [shortening-the-core](shortening-the-core.md) | few repeats and no needless rule were found; which test holds each rule, and where the lines are |
 | [stacked-receipts](stacked-receipts.md) | a holder checks its receipts together, and `saved` comes later |
 | [late-heads](late-heads.md) | late heads make no more proposals; an epoch is compared in parts |
 | [heads in trouble](heads-in-trouble.md) | heads wait neither for the disk nor for the last ballot, and begin on one path |
