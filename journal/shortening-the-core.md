@@ -56,7 +56,7 @@ Nothing that we ran failed without the rest. Most simulations and all real proce
 | rule | why it stays |
 |---|---|
 | A fetch is hurried for a question; the neighbours' epoch is a floor for the first | They were untested, not needless. Each now has a test that fails without it |
-| A long update is announced on a full link; heads have room in a full window | [Pace](pace.md) and [tempo](tempo.md) measured their gains. Two simulations of thin lines pass without either, so these are the next to try, on many seeds |
+| A long update is announced on a full link; heads have room in a full window | [Pace](pace.md) and [tempo](tempo.md) measured their gains. Without one or the other, the flood on thin lines passes on five seeds of five, and the split on one. So these 30 lines are the likeliest to be needless. But links fill on full machines too, where we did not measure |
 | A slow peer serves the list first | Late listings in `TestSlowerPeersCatchUpWhileAFloodIsListed`, a known failure, went from 57 to 244 |
 | A holder's overdue message is dropped | There they went from 57 to 20 without it, in one run. No overload was tried |
 | A member with a restored disk waits for its mates | It guards an answer |
