@@ -59,15 +59,15 @@ Every version moves every peer and every item. Keeping the layout while only a f
 ## Handing over only what nobody else sees to
 
 **Staging it.** `rosters` among 36 simulated peers, twelve to a slow core, loses items as 1,000 did. The handover costs a member as much in a small network as in a large one.
-Among 120 real processes in E, it doubled the Copies, and its checks were over two fifths of an ordinary peer's Ed25519.
+Among 120 real processes in E, it doubled the Copies, and its checks were two fifths of an ordinary peer's Ed25519.
 
 | option | why not, or what it gave |
 |---|---|
 | Keep the layout | Each version has a new seed, so that nobody picks a seat. Not built |
 | Push items with two holders, and pull the rest | It would be exact, but is a new exchange. Not built |
 | Fewer tries for all who stay on the roster | That gives up on a holder that lacked the version. Not built |
-| **Skip a holder while the member's new seat hears it file that epoch, or send a sum that agrees** (`95cddf89`) | One rule leaves the whole handover to leavers, late versions, and holders that fall silent |
-| **An old version's provers wait 4 s for the new one's** (`0b32f326`) | Both had proved the same recounts, to two juries |
+| **Skip a holder while the member's new seat hears it file that epoch, or send a sum that agrees** (`30f32aa8`) | One rule leaves the whole handover to leavers, late versions, and holders that fall silent |
+| **An old version's provers wait 4 s for the new one's** (`ff9eef71`) | Both had proved the same recounts, to two juries |
 
 Each is one simulated run, with `--sites`.
 
@@ -82,7 +82,7 @@ Each is one simulated run, with `--sites`.
 
 So the provers' wait showed no clear gain by itself. `TestBusyMachinesGetThroughTwoRosterChanges` is the first row without the sites, where the old code broke only `stale`.
 
-**Among 1,000 on 112 cores,** at `55052cb9`, no item or count was late, and p99 was 8.6 s. One peer, on a machine that was 96% busy, was stale for too long.
+**Among 1,000 on 112 cores,** with both, no item or count was late, and p99 was 8.6 s. One peer, on a machine that was 96% busy, was stale for too long.
 An ordinary peer took 3.2% of a core in calm, 4.1 in E, and 4.6 with three versions. Recounts in E's first half were 21 kB/s, against 31.
 
 **What it costs.** A holder may file ahead, lose every copy of a report, and then go. That report now has about 25 tries and not 40, and a liar on the holder's path can keep one member from trying.
