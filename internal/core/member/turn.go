@@ -195,7 +195,7 @@ func (m *Member) sortOut(now role.Moment) {
 			a.price += float32(math.Log1p(float64(m.distance(a.slot.ticket))))
 		}
 	}
-	m.waiting = cheapestFirst(m.waiting)
+	sortByPrice(m.waiting)
 	for len(m.waiting) > maxWaiting {
 		last := len(m.waiting) - 1
 		m.waiting[last].slot.queued, m.dropped = wantsNothing, m.dropped+1
@@ -203,14 +203,17 @@ func (m *Member) sortOut(now role.Moment) {
 	}
 }
 
-// cheapestFirst keeps the order of those whose prices are within an eighth of each other.
-func cheapestFirst(arrivals []arrival) []arrival {
-	var byPrice [128][]arrival
-	for _, a := range arrivals {
-		eighths := min(int(8*a.price), len(byPrice)-1)
-		byPrice[eighths] = append(byPrice[eighths], a)
+// sortByPrice keeps the order of those whose prices are within an eighth of each other.
+func sortByPrice(arrivals []arrival) {
+	var byPrice [128][]int32
+	for i := range arrivals {
+		eighths := min(int(8*arrivals[i].price), len(byPrice)-1)
+		byPrice[eighths] = append(byPrice[eighths], int32(i))
 	}
-	return slices.Concat(byPrice[:]...)
+	unsorted := slices.Clone(arrivals)
+	for to, from := range slices.Concat(byPrice[:]...) {
+		arrivals[to] = unsorted[from]
+	}
 }
 
 // hurries says whether the member takes an extra turn now.
