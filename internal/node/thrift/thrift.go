@@ -19,9 +19,6 @@ const (
 	memoryBytes = 1600 << 20
 	// leastGarbageBytes may gather between collections. A small heap would otherwise be collected several times a second.
 	leastGarbageBytes = 12 << 20
-	// A flooded node makes that in under a second. So it may have what gathers in collectEvery, while its heap stays within roomyBytes.
-	collectEvery = 4 * time.Second
-	roomyBytes   = 80 << 20
 	// hugeBytes is about the heap of a node among 1,000.
 	hugeBytes = 24 << 20
 
@@ -39,7 +36,7 @@ func Start() {
 		debug.SetMemoryLimit(memoryBytes)
 	}
 	if os.Getenv("GOGC") == "" {
-		paceCollector(collection{})
+		paceCollector(0)
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(1)
@@ -48,28 +45,21 @@ func Start() {
 	UseHugePages(hugeBytes)
 }
 
-type collection struct {
-	at             time.Time
-	allocatedBytes uint64 // since the start
-	percent        int
-}
-
 // paceCollector runs again after each collection.
-func paceCollector(last collection) {
-	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+func paceCollector(was int) {
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	metrics.Read(heap)
-	c := collection{at: time.Now(), allocatedBytes: heap[2].Value.Uint64()}
-	gathering := float64(c.allocatedBytes-last.allocatedBytes) * collectEvery.Seconds() / max(c.at.Sub(last.at), time.Millisecond).Seconds()
-	if c.percent = garbagePercent(heap[0].Value.Uint64(), heap[1].Value.Uint64(), uint64(gathering)); c.percent != last.percent {
-		debug.SetGCPercent(c.percent)
+	percent := garbagePercent(heap[0].Value.Uint64(), heap[1].Value.Uint64())
+	if percent != was {
+		debug.SetGCPercent(percent)
 	}
-	runtime.AddCleanup(new(*int), paceCollector, c)
+	runtime.AddCleanup(new(*int), paceCollector, percent)
 }
 
 // garbagePercent allows garbage by what a collection costs, which is the bytes that have pointers. A roster or an index has none.
-func garbagePercent(liveBytes, scannedBytes, gatheringBytes uint64) int {
+func garbagePercent(liveBytes, scannedBytes uint64) int {
 	const least, most, step = 10, 300, 10
-	garbage := max(leastGarbageBytes, min(liveBytes, scannedBytes)/2, min(gatheringBytes, roomyBytes-min(liveBytes, roomyBytes)))
+	garbage := max(leastGarbageBytes, min(liveBytes, scannedBytes)/2)
 	return int(min(max(least, 100*garbage/max(1, liveBytes)/step*step), most))
 }
 
