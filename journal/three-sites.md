@@ -40,10 +40,12 @@ By the last such run's load, 560 cores would be full, so we take 840. And with a
 **Tenth cluster: 140 machines, 14 more, and the checker.** 5,000 failed on 840 cores. Is that for want of room, or has the node become worse than it was on 1,120?
 Most of those machines then become seven networks of 1,000, to ask the sixth cluster's questions of the finished node, and whether a roster change fits 168 cores. The other 14 play an epoch of five minutes.
 
-**Eleventh cluster: five networks of 1,000 peers on 14 machines each, and the checker.** Recovery from overload, the second roster change and recounts after a cut have each had fixes since, all tried without distance or tunnels.
+**Eleventh cluster: 14 machines and the checker.** Members no longer hand over what holders file themselves, and an old version's provers defer. Do 1,000 peers on 112 cores now get through both roster changes?
+
+**Twelfth cluster: five networks of 1,000 peers on 14 machines each, and the checker.** Recovery from overload, the second roster change and recounts after a cut have each had fixes since, all tried without distance or tunnels.
 Do `siege`, `rosters`, a cut site, `peak` and a loss of power now keep the promises on 112 cores? And does a short timing of a machine's cores say how full it will be?
 
-**Twelfth cluster: 256 machines.** 10,000 peers have three juries, half as many listings again as 5,000, and first proofs of 31 reports. 32 cores carry a tenth of them, and the slice has no forgers outside it.
+**Thirteenth cluster: 256 machines.** 10,000 peers have three juries, half as many listings again as 5,000, and first proofs of 31 reports. 32 cores carry a tenth of them, and the slice has no forgers outside it.
 Does `siege` keep every promise there, and what does each role cost? By the last run's load, 1,120 cores would be full, so we take the most that we can. Only if it holds: does `peak`?
 
 ## Every run
