@@ -18,6 +18,16 @@ func (s *story) changeRoster() {
 	s.Version(v) // As another machine records it.
 }
 
+// staleInEpochFive has some peers stale for a moment, in the only epoch for which the item is listed.
+func (s *story) staleInEpochFive(t float64, at []int) {
+	s.deliver(28, 20, 21, 22, 23)
+	s.list(29, 4, 3, peers(0, 80)...)
+	for _, p := range at {
+		s.List(history.List{Answer: history.Answer{Peer: p, Sent: sec(t), Received: sec(t), Code: 200, Epoch: 5, Stale: true}})
+		s.List(history.List{Answer: answer(p, 40, 40)})
+	}
+}
+
 func TestPromisesAreJudgedAcrossARosterChange(t *testing.T) {
 	stayers, newcomers := peers(10, 80), peers(100, 110)
 	members := slices.Concat(stayers, newcomers)
@@ -33,7 +43,10 @@ func TestPromisesAreJudgedAcrossARosterChange(t *testing.T) {
 			s.deliver(60, 100, 101, 102, 103)
 			s.list(62, 4, 7, members...)
 		}},
-		"newcomers' mail must be listed": {func(s *story) { s.deliver(60, 100, 101, 102, 103) }, Counts{Listed: 1}},
+		"a leaver goes by its own clock":    {tell: func(s *story) { s.staleInEpochFive(38.5, peers(0, 10)) }},
+		"but only by a sound one":           {func(s *story) { s.staleInEpochFive(37.5, peers(0, 10)) }, Counts{Listed: 1}},
+		"and that excuses nobody who stays": {func(s *story) { s.staleInEpochFive(38.5, peers(10, 20)) }, Counts{Listed: 1}},
+		"newcomers' mail must be listed":    {func(s *story) { s.deliver(60, 100, 101, 102, 103) }, Counts{Listed: 1}},
 		"newcomers must list": {func(s *story) {
 			s.deliver(60, 10, 11, 12, 13)
 			s.list(62, 4, 7, stayers...)

@@ -57,7 +57,7 @@ func newFeed(r *run) *feed {
 	}
 	slices.SortStableFunc(all, func(a, b *history.List) int { return cmp.Compare(a.Received, b.Received) })
 	f.readFaults(r)
-	f.readLists(all)
+	f.readLists(r, all)
 	slices.SortStableFunc(f.turns, func(a, b turn) int { return cmp.Compare(a.at, b.at) })
 	f.sightings = group(len(r.Items), func(add func(history.ItemID, sighting)) {
 		for i, l := range f.lists {
@@ -85,7 +85,7 @@ func (f *feed) readFaults(r *run) {
 	}
 }
 
-func (f *feed) readLists(all []*history.List) {
+func (f *feed) readLists(r *run, all []*history.List) {
 	last := slices.Repeat([]turnKind{falters}, len(f.fresh))
 	for _, l := range all {
 		f.lastAsked[l.Peer] = max(f.lastAsked[l.Peer], l.Sent)
@@ -97,6 +97,9 @@ func (f *feed) readLists(all []*history.List) {
 			f.turns = append(f.turns, turn{l.Received, l.Peer, forgets})
 		}
 		now := turn{falteredAt(l), l.Peer, falters}
+		if r.hasJustLeft(l.Answer) {
+			f.turns = append(f.turns, turn{now.at, l.Peer, leaves})
+		}
 		switch {
 		case ok && !l.Stale:
 			now.kind = speaks
