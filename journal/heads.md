@@ -54,6 +54,28 @@ Three things were mended on the way. A row was run again only for a change that 
 
 Beside a liar, a restarted peer that is not level with seven eighths of its neighbours waits for a head timed 2 s after its start. That was not mended.
 
+### Again, on real processes
+
+Three rounds: one at ac5d3c45 and two at 8b7f6dd0. In each, all 24 networks ran at once on eight cores, each under its own commit's lab, and all kept the promises. The small traces were written anew, with faults of 8 s and power cuts of 5 s. These are means, with their range.
+
+| peers | trace | 958722a | now | two followers: then, now |
+|--:|---|--:|--:|--:|
+| 3 | cuts | .0146 (.0121 to .0160) | .0105 (.0089 to .0118) | 0, 0 |
+| 3 | pauses | .0061 (.0058 to .0063) | .0042 (.0041 to .0043) | .002, 0 |
+| 3 | power cuts | .0697 (.0686 to .0711) | .0228 (.0196 to .0265) | .182, .176 |
+| 3 | restarts | .0110 (.0101 to .0114) | .0096 (.0093 to .0100) | 0, 0 |
+| 3 | wipes | .0108 (.0098 to .0120) | **.0123** (.0114 to .0131) | 0, 0 |
+| 5 | cuts | .0079 (.0078 to .0080) | .0065 (.0062 to .0071) | 0, 0 |
+| 5 | pauses | .0035 (.0034 to .0036) | .0026 (.0023 to .0030) | 0, 0 |
+| 5 | power cuts | .0704 (.0689 to .0723) | .0222 (.0157 to .0306) | .173, .170 |
+| 5 | restarts | .0061 (.0058 to .0063) | **.0062** (.0059 to .0064) | 0, 0 |
+| 5 | wipes | .0059 (.0057 to .0061) | **.0078** (.0069 to .0084) | 0, 0 |
+| 36 | churn | .0013 (.0011 to .0016) | **.0018** (.0014 to .0022) | 0, 0 |
+| 36 | partition | .0597 (.0536 to .0639) | **.0619** (.0560 to .0674) | .104, .090 |
+
+**So "no higher" is missed after wipes,** though only among 5 do the ranges not overlap. There the gap is about 0.3 s a wipe. The nodes' logs show less: in eight further wipes each, a node was current after 0.71 s, against 0.64.
+Of that difference, 0.05 s is one tick for which clearings are doubted after any staleness. That guards against a pause, and was left. The rest of the gap was not traced.
+
 ## What heads and pulses cost
 
 A second, at an honest peer, in the simulator, before and after the changes below. Up to 1,024 peers every ordinary peer is a witness. Each figure is one run of 16 s, from before the jury had a beat.

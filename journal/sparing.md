@@ -58,6 +58,43 @@ So the rule now asks less of words: any early number that is not round or advert
 
 Neither was taken: each ends most marks, and leaves the fault. Instead a mark by sightings [no longer refuses mail](spam-reports.md), and only adds 3 to a score.
 
+## A newcomer's mail
+
+A model that had read the manual and none of these rules wrote 124 kinds of wanted mail, some aimed at the limits that the manual admits. Seven copies of each, 868 in all, went through seven Postfixes of one network of claims.
+
+| | kinds | marked | after mending |
+|---|--:|--:|--:|
+| different sentences in shared wrappings: ten languages, eleven character sets; lists of six names | 49 | 0 | 0 |
+| letters of six figures or codes | 4 | 4 | 0 |
+| a letter that only Outlook shows | 1 | 1 | 0 |
+| a letter in an attached file (M120) | 1 | 1 | 1 |
+| one sentence, with other names in each copy (M160) | 4 | 4 | 4 |
+| bounces and automatic replies | 19 | 1 | 0 |
+| unsigned codes, links, receipts and notices (M160) | 39 | 7 | 7 |
+| signed newsletters and notices | 7 | 0 | 0 |
+| **all wanted mail** | **124** | **18** | **12** |
+| spam, as a control | 10 | 10 | 10 |
+
+At first 47 of the 868 were marked, and 378 got a hint, which scores 1. The second run had the same messages, so the mended rows are fitted. Six of Postfix's own bounces got hints. Two more notices could be marked, but escaped since their copies' keys differed.
+
+The new rule spares mail with six early tokens in a row of which none reaches the key. Each row below the third adds one more rule to it. The figures are for all 1,896 spams of sa, counted for ever; the modern corpus was not at hand, so its published marks may now be a little high.
+
+| spare | can be marked | marked | of the 12 kinds, spares |
+|---|--:|--:|--:|
+| as before | 601 | 30 | |
+| six such tokens anywhere, which is most often an address | 534 | 24 | |
+| **within the first 60 words** | **577** | **30** | |
+| and mail with any file | 577 | 30 | 1 |
+| or whose subject begins with "Your" | 567 | 30 | 2 |
+| or of under 60 words, with a lone word in capitals | 571 | 30 | 1 |
+| or of under 60 words, with a digit | 521 | 25 | 3 |
+| or all of under 60 words, the whole control among them | 495 | 25 | 10 |
+
+From two copies in a week, `replay` now marks 35 of sa, where [an earlier run](counting-window.md) had 37.
+None of the last five was taken. They are safe for wanted mail, but each gives up a common form of today's spam, which a corpus of 2002 cannot price.
+
+M120 and M160 cannot be closed while a count of words marks anything: "Dear Ada, we have your application" and a mail merge differ only in meaning. A key of all that differs would part the codes and sums, but would give them away to whoever guesses.
+
 ## What it ended
 
 `reason=new_sender` and the deferral of mail whose signature could not be checked each softened a mark on signed mail. There are no such marks now.
