@@ -12,8 +12,10 @@ Among 1,000, liars hold about one committee in twenty. In the seed they were the
 - Pressed provers put their recounts off for half an epoch.
 - A voter holds its vote until the proposer's rank can have had its turn, which it reckons in round trips. At 2 s each, its vote came after an unpressed proposer's ballot had ended.
 
-**Fix.** The median mate's link counts as at most four times slower than the median of all links. Of twenty campaigns in the scene, the slowest count then takes 6 s, where it took 12.
+**Fix.** The links to mates count as slow only as far as over three quarters of them are. Liars who are that many can still press the few members that are left.
+It costs a little on full lines, which show later. In one simulation each, a surge had 768 listings for 818, and through a restart 95% of reports were saved for 99%.
 
-**What else we weighed.** A bound on the round trip alone mended the seed, but left one campaign at 11.5 s. We did not try the quickest quarter of the mates: liars who echo at once would be that quarter, and could hide full lines.
+**What failed.** In `8ecc5ed4` the median mate's link counted as at most four times slower than the median of all links. That multiplies distance: with 25 ms between honest peers, the tempo was 4 again.
+A bound on the round trip alone mended the seed, but left the members pressed.
 
 **Tests.** `TestLiarsWhoHoldACommitteeDoNotPressItsMembers`, `TestLiarsWhoEchoLateKeepNoCountOfTheirCommitteeLow` and `TestTheSeedWithLateLiarsInHalfOfAJury`.

@@ -59,31 +59,36 @@ func TestLiarsWhoAreMostOfARelaysMatesDoNotSetItsPace(t *testing.T) {
 	}
 }
 
-// lateHome returns a town in which liars hold committee 0, and all that they send comes 2 s late.
-func lateHome(t *testing.T) (w *world, liars []roster.ID) {
+// lateHome returns a town in which liars hold committee 0, and all that they send comes 2 s late. What others send takes the distance.
+func lateHome(t *testing.T, distance time.Duration) (w *world, liars []roster.ID) {
 	w = emptyTown(t, 24, 10*time.Second)
 	w.restart(w.Roster.IDs()...)
 	w.awaitTheStart()
 	liars = w.Layout.Members(0)[:8]
 	w.wantAThirdAtMost(liars)
 	w.Delay(2*time.Second, scene.From(liars...))
+	if distance > 0 {
+		w.Delay(distance, scene.Not(scene.From(liars...)))
+	}
 	w.run(2 * w.Genesis.Epoch)
 	return w, liars
 }
 
 func TestLiarsWhoHoldACommitteeDoNotPressItsMembers(t *testing.T) {
 	t.Parallel()
-	w, liars := lateHome(t)
-	for _, id := range w.others(16, liars) {
-		if tempo := w.status(id).Tempo; tempo > params.PressedTempo {
-			t.Errorf("idle member %d has a tempo of %.1f", id, tempo)
+	for _, distance := range []time.Duration{0, 50 * time.Millisecond, 150 * time.Millisecond} {
+		w, liars := lateHome(t, distance)
+		for _, id := range w.others(16, liars) {
+			if tempo := w.status(id).Tempo; tempo > params.PressedTempo {
+				t.Errorf("idle member %d has a tempo of %.1f, at %v from the others", id, tempo, distance)
+			}
 		}
 	}
 }
 
 func TestLiarsWhoEchoLateKeepNoCountOfTheirCommitteeLow(t *testing.T) {
 	t.Parallel()
-	w, liars := lateHome(t)
+	w, liars := lateHome(t, 0)
 	item, holders := w.item(evidence.Stamp, 0), w.others(12, liars)
 	w.bury(item, liars)
 	for _, held := range []int{4, 6, 12} {
