@@ -96,6 +96,8 @@ It missed a crash on a page of other committees' reports (`b6d2f9e3`), that liar
 | 31 | 5c2b403c | `power` on two cores, and on one | 81930 | 83%, 91% | the first held. **The second broke** `prompt`, 2 of 7,113 | |
 | 32 | 5c2b403c | `blackouts`, `torn`, and two scenes with the new rule `tempo` | 90103 | 100% | held | not read |
 | 33 | 5c2b403c | ten scenes, nine of them on two cores | 90104 | 35-63% | **exit 1:** `mixed` (`remembered`, 1 of 479), by a fault of that rule, which was [replaced](ported-tests.md) | P11 |
+| 34 | d60583e2 | `claims` twice, on one core | 81930, 81931 | 98-99% | **exit 1:** `count`, 10 of 118 and 6 of 90 | P8 |
+| 35 | d60583e2 | `overload`, `held_back`, `narrow`, `reseed_twice` | 90105 | 39-59% | held | not read |
 
 **Run 24 was the machine's fault.** Both of its failures come back when the cores are full, and neither does with room.
 On one core, `claims` has 42 of 115 and 33 of 97 counts late, and lists everything in time. The node of run 21 does worse there: 50 of 77 and 42 of 57 counts, and 24 and 33 listings. That is L130.
@@ -108,7 +110,7 @@ A witness may vote for any number of heads, so no restart can make it vote twice
 
 **Links.** After a reset, by which both ends dial, the node that we looked at was stale for half a second. Tallies came over resting links; the older scenes of rosters have none, as all their nodes are neighbours. Brief summaries hid nothing from a node that was paused again as it woke.
 
-**The tempo.** Liars' words do not take it over 2, but their echoes can: [A130](bugs/liars-slow-a-committees-tempo.md).
+**The tempo.** Liars' words do not take it over 2, but their echoes could: [A130](bugs/liars-slow-a-committees-tempo.md). Its first fix failed as soon as honest links took 25 ms.
 
 **Hosted liars** attack as much under `hostile` as liars apart do. Among 48, in one run each, a liar sent 571 messages and 297 kB a second, against 542 and 309. Neither run had a violation.
 The p99 time to flag was 2.8 s against 6.2 s, on a machine that had other work. So the two are not shown to be equally hard on speed.
