@@ -22,6 +22,8 @@ type box struct {
 
 	groups flow.Sorted[int, group]
 	liedTo bool
+	// tooFew says that the votes would not be enough if they were all true, and that none has come since that was found.
+	tooFew bool
 	// liars is where it reports the sources of false claims.
 	liars *[]role.Offence
 }
@@ -49,6 +51,7 @@ func compare(a, b rules.Votes) int {
 }
 
 func (b *box) add(number int, c claim) {
+	b.tooFew = false
 	g := b.groups.Of(number, group{})
 	g.claims = slices.DeleteFunc(g.claims, func(earlier claim) bool { return earlier.source == c.source })
 	if compare(c.Votes, g.proven) > 0 {
@@ -80,15 +83,15 @@ func (b *box) each(of func(*group) rules.Votes) (parts []rules.Votes, signers ru
 // count spends checks until it has a true sum that is enough, or with a nil enough, until it has checked all that it
 // needs to. It spends none on votes that would not be enough if they were all true.
 func (b *box) count(checks *int, enough func(rules.Votes) bool) (sum rules.Votes, done bool) {
-	for ; ; *checks-- {
+	for ; !b.tooFew; *checks-- {
 		proven, signers := b.each(func(g *group) rules.Votes { return g.proven })
 		open := slices.DeleteFunc(slices.Clone(b.groups.Values), func(g *group) bool { return len(g.claims) == 0 })
 		if enough == nil && len(open) == 0 || enough != nil && enough(signers) {
 			return b.rules.AddVotes(proven...), true
 		}
 		best, signers := b.each((*group).best)
-		if *checks <= 0 || enough != nil && !enough(signers) {
-			return sum, false
+		if b.tooFew = enough != nil && !enough(signers); b.tooFew || *checks <= 0 {
+			break
 		}
 		if b.liedTo {
 			b.checkOne(slices.MinFunc(open, func(a, b *group) int { return compare(a.proven, b.proven) }))
@@ -96,6 +99,7 @@ func (b *box) count(checks *int, enough func(rules.Votes) bool) (sum rules.Votes
 			b.checkAll(best)
 		}
 	}
+	return sum, false
 }
 
 func (b *box) checkAll(best []rules.Votes) {
