@@ -37,6 +37,11 @@ type hearing struct {
 	gathering *gathering
 }
 
+// settled says that the head was refused, or that nobody waits for its vote any more.
+func (h *hearing) settled() bool {
+	return h.refused || h.vote != nil && h.askers == nil && h.gathering == nil
+}
+
 // TakeHead takes a proposed head from its proposer, or from a mate that gathers votes. It returns what that cost,
 // and false if no honest peer would have sent it.
 func (w *Witness) TakeHead(now role.Moment, from roster.ID, m wire.Message) (work params.Work, honest bool) {
@@ -111,7 +116,10 @@ func (w *Witness) attend(now role.Moment, heard func(roster.ID) bool, checks *in
 	// One is kept for as long as it is timely, or anyone could repeat it and so spend its proposer's ration.
 	w.hearings = slices.DeleteFunc(w.hearings, func(h *hearing) bool { return !timely(now, h.Proposal) })
 	for _, h := range w.hearings {
-		if other := w.book.Prompt(h.Version, h.Jury); now.Mono > h.came+params.HeadLife || other != nil && other.Name() == h.name {
+		if now.Mono > h.came+params.HeadLife || h.settled() {
+			continue
+		}
+		if other := w.book.Prompt(h.Version, h.Jury); other != nil && other.Name() == h.name {
 			continue
 		}
 		if h.inTurn = h.inTurn || now.Mono >= w.turn(now, h.rank, h.Jury); !h.inTurn {
