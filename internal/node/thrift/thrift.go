@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	memoryBytes = 1600 << 20
 	// leastGarbageBytes may gather between collections. A small heap would otherwise be collected several times a second.
 	leastGarbageBytes = 12 << 20
+	// A flooded node makes that in under a second. So it may have what gathers in collectEvery, while its heap stays within roomyBytes.
+	collectEvery = 4 * time.Second
 	// hugeBytes is about the heap of a node among 1,000.
 	hugeBytes = 24 << 20
 
@@ -29,6 +32,15 @@ const (
 	lookEvery = time.Second
 )
 
+var roomyBytes atomic.Uint64
+
+// FitNetwork sets roomyBytes. A node among very many needs all of its memory for its roster and its list.
+func FitNetwork(peers int) {
+	if roomyBytes.Store(0); peers <= 10_000 {
+		roomyBytes.Store(80 << 20)
+	}
+}
+
 // Start lasts for as long as the process.
 func Start() {
 	runtime.MemProfileRate = 0 // A node that serves profiles turns it on again.
@@ -36,7 +48,7 @@ func Start() {
 		debug.SetMemoryLimit(memoryBytes)
 	}
 	if os.Getenv("GOGC") == "" {
-		paceCollector(0)
+		paceCollector(collection{})
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(1)
@@ -45,21 +57,28 @@ func Start() {
 	UseHugePages(hugeBytes)
 }
 
+type collection struct {
+	at             time.Time
+	allocatedBytes uint64 // since the start
+	percent        int
+}
+
 // paceCollector runs again after each collection.
-func paceCollector(was int) {
-	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+func paceCollector(last collection) {
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(heap)
-	percent := garbagePercent(heap[0].Value.Uint64(), heap[1].Value.Uint64())
-	if percent != was {
-		debug.SetGCPercent(percent)
+	c := collection{at: time.Now(), allocatedBytes: heap[2].Value.Uint64()}
+	gathering := float64(c.allocatedBytes-last.allocatedBytes) * collectEvery.Seconds() / max(c.at.Sub(last.at), time.Millisecond).Seconds()
+	if c.percent = garbagePercent(heap[0].Value.Uint64(), heap[1].Value.Uint64(), uint64(gathering), roomyBytes.Load()); c.percent != last.percent {
+		debug.SetGCPercent(c.percent)
 	}
-	runtime.AddCleanup(new(*int), paceCollector, percent)
+	runtime.AddCleanup(new(*int), paceCollector, c)
 }
 
 // garbagePercent allows garbage by what a collection costs, which is the bytes that have pointers. A roster or an index has none.
-func garbagePercent(liveBytes, scannedBytes uint64) int {
+func garbagePercent(liveBytes, scannedBytes, gatheringBytes, roomyBytes uint64) int {
 	const least, most, step = 10, 300, 10
-	garbage := max(leastGarbageBytes, min(liveBytes, scannedBytes)/2)
+	garbage := max(leastGarbageBytes, min(liveBytes, scannedBytes)/2, min(gatheringBytes, 2*scannedBytes, roomyBytes-min(liveBytes, roomyBytes)))
 	return int(min(max(least, 100*garbage/max(1, liveBytes)/step*step), most))
 }
 

@@ -7,17 +7,19 @@ import (
 
 func TestGarbageFollowsWhatACollectionCosts(t *testing.T) {
 	for _, c := range []struct {
-		name                string
-		liveMiB, scannedMiB uint64
-		want                int
+		name                              string
+		liveMiB, scannedMiB, gatheringMiB uint64
+		want                              int
 	}{
-		{"before the first collection", 0, 0, 300},
-		{"a small node", 6, 3, 200},
-		{"a large roster", 70, 2, 10},
-		{"many pointers", 200, 250, 50},
-		{"a full index", 1200, 20, 10},
+		{"before the first collection", 0, 0, 0, 300},
+		{"a small node", 6, 3, 0, 200},
+		{"a large roster", 70, 2, 0, 10},
+		{"many pointers", 200, 250, 0, 50},
+		{"a flooded node", 20, 15, 40, 150},
+		{"a flooded node with a large heap", 70, 20, 40, 10},
+		{"a full index", 1200, 20, 0, 10},
 	} {
-		if got := garbagePercent(c.liveMiB<<20, c.scannedMiB<<20); got != c.want {
+		if got := garbagePercent(c.liveMiB<<20, c.scannedMiB<<20, c.gatheringMiB<<20, 80<<20); got != c.want {
 			t.Errorf("%s: %d%%, want %d%%", c.name, got, c.want)
 		}
 	}
