@@ -8,6 +8,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/rules"
@@ -22,6 +23,8 @@ const (
 
 	quickRetry = 5 * time.Second
 	maxRetry   = time.Hour
+	// restPerPage spaces the repeats of a fetch that took many. Each page costs a connection, and after a cut hundreds of nodes fetch together.
+	restPerPage = 250 * time.Millisecond
 )
 
 // Ask has one member answer a query with [Store.Page]. It must check that the page is that member's.
@@ -156,6 +159,8 @@ func (s *Store) keepFetching(ctx context.Context, net Network) {
 	var missed, asked uint64 // the first epoch of what has yet to be fetched, and of what is being fetched; or 0
 	var retry time.Duration  // the pause after the last fetch, if that left something undecided
 	var retryAt, askedAt, gap time.Time
+	var pages atomic.Int64 // of the last fetch
+	net.Draw = counting(net.Draw, &pages)
 	fetched, abandon := make(chan bool, 1), func() {}
 	for calm := false; s.awaitLook(ctx, calm); {
 		if len(fetched) > 0 {
@@ -165,7 +170,8 @@ func (s *Store) keepFetching(ctx context.Context, net Network) {
 				retry = min(max(2*retry, pollEvery), maxRetry)
 				if missed == 0 {
 					// A fetch that costs little is soon made again, as the unheard may be back.
-					retryAt = time.Now().Add(min(retry, max(quickRetry, 20*time.Since(askedAt))))
+					rest := restPerPage*time.Duration(pages.Load()-Drawn/2) - time.Since(askedAt)
+					retryAt = time.Now().Add(max(min(rest, maxRetry), min(retry, max(quickRetry, 20*time.Since(askedAt)))))
 				}
 				missed = earliest(asked, missed)
 			}
@@ -200,6 +206,7 @@ func (s *Store) keepFetching(ctx context.Context, net Network) {
 		}
 		if current && asked == 0 && missed != 0 && !time.Now().Before(retryAt) {
 			asked, missed, askedAt = missed, 0, time.Now()
+			pages.Store(0)
 			found, since := gap, net.StartOf(max(1, asked-1))
 			asking, cancel := context.WithCancel(ctx)
 			abandon = cancel
@@ -209,6 +216,23 @@ func (s *Store) keepFetching(ctx context.Context, net Network) {
 			})
 		}
 		calm = current && doubt == "" && asked == 0
+	}
+}
+
+// counting has the drawn members add up the pages that they give.
+func counting(draw func() ([]Ask, int), pages *atomic.Int64) func() ([]Ask, int) {
+	return func() (counted []Ask, peers int) {
+		members, peers := draw()
+		for _, ask := range members {
+			counted = append(counted, func(ctx context.Context, query []byte) ([]byte, error) {
+				page, err := ask(ctx, query)
+				if err == nil {
+					pages.Add(1)
+				}
+				return page, err
+			})
+		}
+		return counted, peers
 	}
 }
 

@@ -127,17 +127,24 @@ func (s *Store) poll(ctx context.Context, net Network, since time.Time, walked <
 }
 
 // impatient gives each drawn member patience for all its pages together, and a hurry for each, since a round waits for the slowest.
+// A page that reaches the last hash stands for all later ones, so only members with many loose notes are asked often.
 func impatient(draw func() ([]Ask, int)) func() ([]Ask, int) {
 	return func() (limited []Ask, peers int) {
 		members, peers := draw()
 		for _, ask := range members {
-			left := patience
+			left, final := patience, []byte(nil)
 			limited = append(limited, func(ctx context.Context, query []byte) ([]byte, error) {
+				if final != nil {
+					return final, nil
+				}
 				deadline := time.Now().Add(left)
 				ctx, cancel := context.WithDeadline(ctx, deadline)
 				defer cancel()
 				page, err := ask(ctx, query)
 				left = time.Until(deadline) + hurry
+				if p, malformed := readPage(page); err == nil && malformed == nil && p.last == math.MaxUint64 {
+					final = page
+				}
 				return page, err
 			})
 		}
