@@ -185,6 +185,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | A60 | [A long cut leaves nodes in doubt](bugs/a-long-cut-leaves-nodes-in-doubt.md) |
 | K7 | [Pausing half of a jury made every peer stale](bugs/half-a-jury-stopped-the-network.md) |
 | L130 | [Full machines list little](bugs/full-machines-list-little.md) |
+| L130 | [After a cut, fetching past listings filled the machines](bugs/fetching-past-listings-filled-machines.md) |
 | M88 | [Edited spam escapes more often than our targets allow](bugs/edited-spam-escapes-more-often.md) |
 | P22 | [A slow node stayed stale under a flood](bugs/a-slow-node-stayed-stale-under-a-flood.md) |
 

@@ -45,3 +45,24 @@ Counts are of one simulated run of `siege`, among 170 to 320 peers. *Logic* is t
 
 **What is left** is half signatures, 145 a second: 40 of lanes that have forged, 40 for proofs, 35 spot checks and 25 for the member's own batches.
 The rest is flat. Most of the rules that remain are asked for by a scene; we did not try deleting the others.
+
+## Under a flood of claims
+
+Among 110 real processes on 16 cores, `siege --scheme claim` broke no promise, at a p99 of 7.3 s. Of an honest peer's 12.8% of a core, judging junk took 2.5, the collector 2.3, proving junk 1.3, and storing and batching about 2.
+So no one cost is large, and **the target of 600 peers is missed.** A jury lets junk in at the planned rate, which is the same for any size of network. To lower that would hold large relays back too.
+
+Among 33, in turn, on a busy machine:
+
+| garbage that may gather | the collector's % of a core | an honest peer's | MiB |
+|---|--:|--:|--:|
+| 12 MiB | 2.8, 2.7, 2.7 | 14.9, 14.7, 14.4 | 59 |
+| that of 4 s, up to a heap of 80 MiB (`1dd2a760`) | 0.6, 0.6 | 11.1, 13.0 | 91 |
+| **the same, within twice the scanned heap, and only up to 10,000 peers** | 1.5, 1.5 | 12.9, 13.7 | 65 |
+
+The second failed both tests of the largest node's memory. The third's gain does not show in the mean of a whole run.
+A backlog of arrivals is also sorted without growing its list anew. That was a tenth of a flooded node's garbage; its CPU was not measured alone.
+
+**We did not take receipts on trust.** Checking a few, and the rest when a client asks, would save about 0.1% of a core. But a forged one could then end a report's retries.
+
+**Memory with five-minute epochs** is about 95 MiB by arithmetic, once five epochs are kept: 27 MB of that is slots. Only one epoch has been measured, at 60 MiB, so the target of 80 is probably missed.
+Slots of 24 bytes would save 7 MB, and moving closed epochs to the log 13. We built neither.

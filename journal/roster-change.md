@@ -85,6 +85,9 @@ So the provers' wait showed no clear gain by itself. `TestBusyMachinesGetThrough
 **Among 1,000 on 112 cores,** with both, no item or count was late, and p99 was 8.6 s. One peer, on a machine that was 96% busy, was stale for too long.
 An ordinary peer took 3.2% of a core in calm, 4.1 in E, and 4.6 with three versions. Recounts in E's first half were 21 kB/s, against 31.
 
+A second run, at `33003f47`, had one machine that was a third slower, and 67% busy in calm. The changes filled it until the mail ended. No item went unlisted, but 60 peers were stale, which broke `listed` 3,340 times.
+Its peers were too few to slow the others' pace or tempo. That stays open.
+
 **What it costs.** A holder may file ahead, lose every copy of a report, and then go. That report now has about 25 tries and not 40, and a liar on the holder's path can keep one member from trying.
 By arithmetic it then misses once in 7,000 at one hop, and once in 250 at two. It misses about once in 15 if only the home's tries count. Tallies ask both versions, and lose nothing.
 

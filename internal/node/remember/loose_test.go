@@ -238,3 +238,18 @@ func TestANoteThatComesAfterItsSummaryDoesNotStayLoose(t *testing.T) {
 		}
 	})
 }
+
+// After a cut, those on its smaller side have many loose notes. A third never answer, so no poll can decide them.
+func TestAPollThatStaysUndecidedMakesFewConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const silent, cutOff = Drawn / 3, 37
+		a := newAbsence(t)
+		a.onHead(a.member(Drawn-cutOff, DefaultBudgetBytes))
+		a.saw(a.onHead(a.member(cutOff, DefaultBudgetBytes)), 0, 4000)
+		a.down(0, silent, false, time.Now().Add(time.Hour))
+		a.run(2 * time.Minute)
+		if queries := a.queries.Load(); queries < Drawn || queries > 1500 {
+			t.Errorf("it made %d queries in two minutes", queries)
+		}
+	})
+}

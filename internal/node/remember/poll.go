@@ -142,7 +142,7 @@ func impatient(draw func() ([]Ask, int)) func() ([]Ask, int) {
 				defer cancel()
 				page, err := ask(ctx, query)
 				left = time.Until(deadline) + hurry
-				if p, malformed := readPage(page); err == nil && malformed == nil && p.last == math.MaxUint64 {
+				if p, malformed := readPage(page); err == nil && malformed == nil && p.last == math.MaxUint64 && len(page) <= pollKiB<<10/Drawn {
 					final = page
 				}
 				return page, err
