@@ -12,7 +12,8 @@ from typing import Iterator
 @contextlib.contextmanager
 def taken(count: int) -> Iterator[list[str]]:
     """Wait for so many cores, or for all that there are. Give the words that run a command on them."""
-    allowed, mine = sorted(os.sched_getaffinity(0)), []
+    allowed = sorted(os.sched_getaffinity(0))
+    mine: list[int] = []
     folder = pathlib.Path(tempfile.gettempdir()) / f"promise-cores-{os.getuid()}"
     folder.mkdir(mode=0o700, exist_ok=True)
     with contextlib.ExitStack() as held:

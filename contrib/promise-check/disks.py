@@ -7,9 +7,10 @@ import struct
 import subprocess
 from asyncio import create_subprocess_exec, gather, sleep
 from random import Random
+from types import SimpleNamespace as Row
 
 from clients import Clients, spawn
-from network import EPOCH_S, Network, Row
+from network import EPOCH_S, Network
 from scenes import scene, third
 from wall import time
 
