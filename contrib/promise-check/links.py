@@ -58,6 +58,11 @@ async def reseed_twice(net: Network, c: Clients, dice: Random) -> None:
     await sleep(EPOCH_S)
     second = await net.enact()
     await net.until(first.first_epoch - 1, 0)
-    c.on_campaign = lambda item, holders: len(holders) >= net.record.threshold and net.attack("bury", item=item)
+
+    def bury(item: str, holders: set[int]) -> None:
+        if len(holders) >= net.record.threshold:
+            net.attack("bury", item=item)
+
+    c.on_campaign = bury
     c.begin()
     await handed_over(net, c, dice, second, lambda nodes: sleep(0))
