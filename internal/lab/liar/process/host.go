@@ -13,6 +13,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/node/thrift"
 )
 
 // crewSize is about how many liars tick back to back. All but the first find the code in the cache. More would make the last late, and any node that waits for their core.
@@ -20,6 +21,9 @@ const crewSize = 6
 
 // ballastPerLiar is never touched. It lets as much garbage gather between collections as a node does.
 const ballastPerLiar = 12 << 20
+
+// heapPerLiar is more than a liar among 1,000 needs, with its garbage. Only what is used takes memory.
+const heapPerLiar = 96 << 20
 
 // A Host runs many liars in one process. Its exported methods, in control.go, are called over net/rpc.
 type Host struct {
@@ -51,6 +55,7 @@ func Serve(control io.ReadWriteCloser, dir, den string, liars []int) error {
 		return err
 	}
 	defer runtime.KeepAlive(make([]byte, len(all)*ballastPerLiar))
+	thrift.UseHugePages(len(all) * heapPerLiar)
 	done := make(chan struct{})
 	defer close(done)
 	crews := (len(all) + crewSize - 1) / crewSize
