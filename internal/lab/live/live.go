@@ -20,6 +20,7 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/meter"
 	"tallyfold.org/tallyfold/internal/lab/play"
 	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/lab/warm"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -161,12 +162,12 @@ type network struct {
 	shared  bool // with other machines
 	nodes   []*node
 	entries entryCache
-	tasks   sync.WaitGroup
+	tasks   *warm.Pool
 }
 
 func newNetwork(ctx context.Context, c *cluster.Cluster, zero time.Time, shared bool) *network {
 	now := time.Now() // Its monotonic reading keeps the record in order if the clock is set.
-	n := &network{ctx: ctx, cluster: c, zero: now.Add(zero.Sub(now)), shared: shared}
+	n := &network{ctx: ctx, cluster: c, zero: now.Add(zero.Sub(now)), shared: shared, tasks: warm.NewPool(ctx.Done())}
 	n.nodes = make([]*node, c.Roster().Len()+trace.MaxNewcomers)
 	for peer := range c.Roster().Len() {
 		if c.Local(peer) {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tallyfold.org/tallyfold/internal/node/thrift"
 )
 
 // labNice gives a thread of the lab 87 times the weight of a node's. Twenty of those may be waiting for each core.
@@ -35,6 +37,8 @@ const (
 	minThreads     = 2
 	// ballastPerNode is never touched. It only puts off collections while the history is short.
 	ballastPerNode = 256 << 10
+	// heapPerNode is about what a run of a few epochs takes.
+	heapPerNode = 1 << 20
 )
 
 // HoldBack fits the whole process to playing beside so many nodes, until undo is called.
@@ -42,6 +46,7 @@ func HoldBack(nodes int) (undo func()) {
 	threads := runtime.GOMAXPROCS(0)
 	runtime.GOMAXPROCS(min(threads, max(minThreads, nodes/nodesPerThread)))
 	ballast := make([]byte, nodes*ballastPerNode)
+	thrift.UseHugePages(nodes * heapPerNode)
 	return func() {
 		runtime.KeepAlive(ballast)
 		runtime.GOMAXPROCS(threads)

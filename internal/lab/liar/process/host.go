@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/lab/warm"
 	"tallyfold.org/tallyfold/internal/network/overlay"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -66,11 +67,12 @@ func Serve(control io.ReadWriteCloser, dir, den string, liars []int) error {
 
 // beat starts a round of each crew once a tick. One that is not over by then is overtaken by the next, so dear attacks get more threads.
 func (h *Host) beat(crews [][]*tenant, done <-chan struct{}) {
+	rounds := warm.NewPool(done)
 	began, step := time.Now(), peer.TickEvery/time.Duration(len(crews))
 	for turn := 0; ; turn = max(turn+1, int(time.Since(began)/step)-len(crews)) {
 		select {
 		case <-time.After(time.Duration(turn)*step - time.Since(began)):
-			go h.round(crews[turn%len(crews)])
+			rounds.Go(func() { h.round(crews[turn%len(crews)]) })
 		case <-done:
 			return
 		}
