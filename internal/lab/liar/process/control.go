@@ -6,8 +6,6 @@ import (
 	"io"
 	"net/rpc"
 	"slices"
-
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // A Verb is something that is done to one liar of a host.
@@ -27,14 +25,16 @@ const (
 type Call struct {
 	Liar int
 	Verb Verb
-	Mail []evidence.Report
 }
 
 // Remote is the other end of a host's control connection. It is safe for concurrent use.
-type Remote struct{ *rpc.Client }
+type Remote struct {
+	*rpc.Client
+	mailroom mailroom
+}
 
 // NewRemote takes the connection over.
-func NewRemote(control io.ReadWriteCloser) *Remote { return &Remote{rpc.NewClient(control)} }
+func NewRemote(control io.ReadWriteCloser) *Remote { return &Remote{Client: rpc.NewClient(control)} }
 
 // Do returns once the verb has taken effect.
 func (r *Remote) Do(liar int, verb Verb) error {
@@ -43,12 +43,6 @@ func (r *Remote) Do(liar int, verb Verb) error {
 
 // Ready says why a liar is stale or lacks links, or returns nil.
 func (r *Remote) Ready(liar int) error { return r.Call("Host.Ready", Call{Liar: liar}, new(bool)) }
-
-// Deliver returns the first epoch in which each sighting counts, or 0 if the liar has not taken it.
-func (r *Remote) Deliver(liar int, mail []evidence.Report) (epochs []uint64, err error) {
-	err = r.Call("Host.Deliver", Call{Liar: liar, Mail: mail}, &epochs)
-	return epochs, err
-}
 
 // Cut replaces the partition among the host's liars. Their sockets must be cut from outside.
 func (r *Remote) Cut(sides [][]int) error { return r.Call("Host.Cut", sides, new(bool)) }
@@ -99,19 +93,6 @@ func (h *Host) Ready(c Call, _ *bool) error {
 		}
 	})
 	return why
-}
-
-// Deliver answers [Remote.Deliver].
-func (h *Host) Deliver(c Call, epochs *[]uint64) error {
-	*epochs = make([]uint64, len(c.Mail))
-	h.tenants[c.Liar].with(func(l *life) {
-		for i, now := 0, l.now(); i < len(c.Mail) && !l.paused; i++ {
-			if epoch, err := l.Observe(now, c.Mail[i].Item, c.Mail[i].Evidence); err == nil {
-				(*epochs)[i] = max(1, epoch)
-			}
-		}
-	})
-	return nil
 }
 
 // Cut answers [Remote.Cut].
