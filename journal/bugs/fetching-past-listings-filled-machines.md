@@ -11,3 +11,8 @@ We saw this among 70 real processes, where 47 nodes made 88 fetches and 8,000 co
 So in a large network a rumoured item stays in doubt for longer: about 40 s at least, where it was a few seconds.
 
 **Test.** `TestAPollThatStaysUndecidedMakesFewConnections`: 3,990 queries in two minutes before, and 843 after. The two parts were not measured apart.
+
+**That was not enough.** With it, one cut among 1,000 left idle nodes at 1.1%. In another the jury stalled for 45 s, and as it came back every node rose to 9% outside its ticks, and the network stalled again.
+By our reading, all fetched at once, and nothing paced refusals or short pages: a poll that under half answered drew 199 again every 2.5 s.
+A node now asks over 32 members at 40 a second, over the square of the tempo, and as at the slowest tempo while it is stale. At that tempo a round takes 80 s, and unlisted mail is in doubt meanwhile.
+`TestAPollThatAllRefuseGivesWayOnFullMachines` has 199 queries in a minute, where it had 4,776.

@@ -46,8 +46,8 @@ func (h *hearsay) draw(net Network) (kiB uint8) {
 }
 
 // hear says whether half of the drawn members have answered. If not, the next draw is a new one.
-func (h *hearsay) hear(ctx context.Context, q query, take func(page)) bool {
-	h.polled, _ = canvass(ctx, h.polled, askedAtOnce, q, func(p page) bool {
+func (h *hearsay) hear(ctx context.Context, net Network, q query, take func(page)) bool {
+	h.polled, _ = net.canvass(ctx, h.polled, askedAtOnce, q, func(p page) bool {
 		take(p)
 		return false
 	})
@@ -63,7 +63,7 @@ func (h *hearsay) hear(ctx context.Context, q query, take func(page)) bool {
 func (w *walk) lookBehind(ctx context.Context, ref rules.Ref) bool {
 	q := query{From: rules.Ref{TimeMS: ref.TimeMS}, KiB: w.draw(w.net)}
 	givers, told := map[rules.Ref]int{}, map[rules.Ref][]byte{}
-	heard := w.hear(ctx, q, func(p page) {
+	heard := w.hear(ctx, w.net, q, func(p page) {
 		room := int(q.KiB) << 10
 		for _, given := range newestFirst(p.summaries) {
 			if packed := p.summaries[given]; room >= 0 && given.TimeMS < ref.TimeMS {

@@ -253,3 +253,18 @@ func TestAPollThatStaysUndecidedMakesFewConnections(t *testing.T) {
 		}
 	})
 }
+
+// Members refuse while they doubt their own lists, so after a stall a poll draws again and again.
+func TestAPollThatAllRefuseGivesWayOnFullMachines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAbsence(t)
+		a.tempo, a.members = 4, slices.Repeat([]Ask{func(context.Context, []byte) ([]byte, error) {
+			a.queries.Add(1)
+			return nil, errIncomplete
+		}}, Drawn)
+		a.run(time.Minute)
+		if queries := a.queries.Load(); queries < 60 || queries > 600 {
+			t.Errorf("it made %d queries in a minute", queries)
+		}
+	})
+}

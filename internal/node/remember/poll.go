@@ -95,7 +95,7 @@ func (s *Store) poll(ctx context.Context, net Network, since time.Time, walked <
 	for from := uint64(0); ctx.Err() == nil && len(h.rumours) <= maxRumours; {
 		var pages []page
 		q := looseQuery(since, from, h.draw(net))
-		heard := h.hear(ctx, q, func(p page) {
+		heard := h.hear(ctx, net, q, func(p page) {
 			pages = append(pages, page{notes: slices.Clone(p.notes[:min(len(p.notes), q.room())]), last: max(from, p.last)})
 			if net.Tempo != nil { // After a long stall all nodes poll at once, and could keep their machines full.
 				pace.SetLimit(rate.Limit(fetchBytesPerSecond / max(1, net.Tempo())))
