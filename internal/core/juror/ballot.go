@@ -63,7 +63,7 @@ func (j *Juror) ask(now role.Moment, b *ballot, up func(rank int) bool) {
 	reach := len(j.jury.Jurors)
 	if rest := reach - len(b.asked); rest > 0 && j.needsAll(now, b, up) {
 		b.asked, b.widened = append(b.asked, make([]bool, rest)...), now.Mono > b.began
-	} else if now.Mono-b.began < ballotTime(now, b.class, len(b.points)) || j.rank != j.lead { // From then on the lead's links come up while it waits.
+	} else if !j.mayNeedAll(now, b) {
 		reach = len(b.asked)
 	}
 	if reach > j.reach {

@@ -152,6 +152,8 @@ func (j *Juror) askProposer(now role.Moment, proposer roster.ID, p point, loud b
 	wait := now.RoundTrip
 	if j.isRecount(p) || loud {
 		wait = 2 * trip(now)
+	} else if j.rank >= j.jury.NarrowRanks && j.width.Narrow(j.jury) { // No member sends its committee any.
+		wait = 0
 	}
 	if (p.lot()/2+uint64(j.seat.Router.Place.Seat))%uint64(1+len(j.circle)) >= firstSeats {
 		wait += 2 * trip(now)

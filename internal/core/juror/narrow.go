@@ -47,4 +47,10 @@ func (j *Juror) needsAll(now role.Moment, b *ballot, up func(rank int) bool) boo
 	return now.Mono-b.countedAt >= min(wait, most)
 }
 
+// mayNeedAll says whether links to the rest should come up while a ballot waits: it is the lead's and late, or its last votes have paused.
+func (j *Juror) mayNeedAll(now role.Moment, b *ballot) bool {
+	paused := b.class == listing && !b.IsPulse() && j.nearlyCarries(b) && now.Mono-b.countedAt >= 2*trip(now)
+	return paused || j.rank == j.lead && now.Mono-b.began >= ballotTime(now, b.class, len(b.points))
+}
+
 func (j *Juror) nearlyCarries(b *ballot) bool { return 5*b.counted >= 4*j.jury.NarrowQuorum() }
