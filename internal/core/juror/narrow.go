@@ -38,6 +38,9 @@ func (j *Juror) needsAll(now role.Moment, b *ballot, up func(rank int) bool) boo
 		return true
 	}
 	wait, most := ballotTime(now, b.class, len(b.points)), params.Idle
+	if j.nearlyCarries(b) && b.class == listing && !now.Pressed { // Most voters have all its proofs, however many those are.
+		wait = ballotTime(now, listing, 0)
+	}
 	switch {
 	case !j.nearlyCarries(b):
 		wait, most = 5*wait, life(now)/2
