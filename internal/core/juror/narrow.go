@@ -42,6 +42,8 @@ func (j *Juror) needsAll(now role.Moment, b *ballot, up func(rank int) bool) boo
 		wait = ballotTime(now, listing, 0)
 	}
 	switch {
+	case b.class != listing && 4*b.counted < j.jury.NarrowQuorum(): // Honest jurors refuse it too, as the rest would.
+		return false
 	case !j.nearlyCarries(b):
 		wait, most = 5*wait, life(now)/2
 	case willing || b.class != listing:
