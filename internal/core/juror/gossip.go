@@ -11,7 +11,6 @@ import (
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -153,23 +152,13 @@ func (j *Juror) askProposer(now role.Moment, proposer roster.ID, p point, loud b
 	wait := now.RoundTrip
 	if j.isRecount(p) || loud {
 		wait = 2 * trip(now)
+	} else if j.rank >= j.jury.NarrowRanks && j.width.Narrow(j.jury) { // No member sends its committee any.
+		wait = 0
 	}
 	if (p.lot()/2+uint64(j.seat.Router.Place.Seat))%uint64(1+len(j.circle)) >= firstSeats {
 		wait += 2 * trip(now)
 	}
 	j.note(now, proposer, p, loud, wait)
-}
-
-// askAtOnce has the first proofs that a proposal lacks fetched from its proposer with no wait, if they are few.
-// Those are the newest, which mates seldom have yet. A peer that is pressed, and not by its CPU, spares the proposer's line.
-func (j *Juror) askAtOnce(now role.Moment, h *hearing) {
-	lacking := slices.DeleteFunc(slices.Clone(h.points), func(p point) bool { return j.isRecount(p) || j.supports(p) || j.candidates[p.key] != nil })
-	if h.loud || now.Pressed && !now.Crowded || len(lacking)*j.seat.Sizes().Need*evidence.Bytes > params.PromptProofBytes {
-		return
-	}
-	for _, p := range lacking {
-		j.note(now, j.jury.Jurors[h.rank], p, false, 0)
-	}
 }
 
 // gather ends a tick. It fetches what is wanted of what has been announced, and announces what is new.
