@@ -23,9 +23,9 @@ type checkpointer struct {
 	lastCheckpoint time.Duration
 	// lastListing is when the jury last certified one of this juror's cases.
 	lastListing time.Duration
-	// stuck says that a plain listing of ordinary holders waits: for long, or while the jury lists nothing.
-	stuck  bool
-	lookAt time.Duration
+	// late says that a plain listing of ordinary holders waits, and stuck that it does so for long, or while the jury lists nothing.
+	late, stuck bool
+	lookAt      time.Duration
 	// worked is its time at work, as of tickedAt. A listing's wait is counted in that, and never begins again: liars can bring a Restart about.
 	worked, tickedAt time.Duration
 	// restedAt is when it was last not at work.
@@ -92,13 +92,15 @@ func (j *Juror) mayJudge(now role.Moment) bool {
 	return briefed && j.book.CaughtUp() && !j.stuck
 }
 
-// swamped says that recounts must wait. A stuck juror signs no pulse, so that cannot last unnoticed.
-func (j *Juror) swamped(now role.Moment) bool { return j.stuck && now.Pressed }
+// swamped says that recounts must wait for listings. A backlog does so even at a juror with room, as the slowest voters set a jury's speed.
+func (j *Juror) swamped(now role.Moment) bool {
+	return j.stuck && now.Pressed || j.late && len(j.cases)+len(j.candidates) > rules.MaxEntries
+}
 
 // findStuck keeps liars from having a jury look alive, by voting only for checkpoints and for their own items. They might
 // instead show a proof only to late ranks, to have those refuse checkpoints. So the first ranks are told of what waits.
 func (j *Juror) findStuck(now role.Moment) {
-	j.stuck = false
+	j.late, j.stuck = false, false
 	var names []gossip.ID
 	looks, waiting := rules.MaxEntries, 0
 	for _, c := range j.order {
@@ -112,7 +114,7 @@ func (j *Juror) findStuck(now role.Moment) {
 		if !j.isOwed(now, c) {
 			continue
 		}
-		j.stuck = j.stuck || waited >= params.Fresh || now.Mono-j.lastListing >= params.Stuck
+		j.late, j.stuck = true, j.stuck || waited >= params.Fresh || now.Mono-j.lastListing >= params.Stuck
 		if waiting++; now.Pressed && waiting > params.FetchWindow { // The first ranks have the same backlog.
 			break
 		}

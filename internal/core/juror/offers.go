@@ -63,7 +63,7 @@ func (j *Juror) TakeOffer(now role.Moment, m wire.Message, o rules.Offer) (out [
 		j.offers.limit(params.MaxOffers)
 		plain := j.records[p.key].listed == 0 && in.ration.Ordinary(now.Mono, price)
 		unheard := o.Choice && !now.Pressed && in.ration.Quiet(now.Mono, price) // It is a second try, so perhaps no proposer has it.
-		early := plain || !j.stuck && (j.linked || unheard)
+		early := plain || !j.stuck && !j.swamped(now) && (j.linked || unheard)
 		if j.demanded(now, p.key) || early && in.queue.WouldKeep(price, p.lot(), waitingBytes(len(holders)*evidence.Bytes)) {
 			return j.request(now, p)
 		}
@@ -76,7 +76,7 @@ func (j *Juror) TakeOffer(now role.Moment, m wire.Message, o rules.Offer) (out [
 
 // requestBacklog sends for what was offered while the juror was stuck, as fast as it verifies. A member's next offer may be most of an epoch away.
 func (j *Juror) requestBacklog(now role.Moment) {
-	for n := 0; n < params.Overlap && j.unrequested.Len() > 0 && !j.stuck && j.recounts.queue.State("").Waiting < params.Overlap; n++ {
+	for n := 0; n < params.Overlap && j.unrequested.Len() > 0 && !j.stuck && !j.swamped(now) && j.recounts.queue.State("").Waiting < params.Overlap; n++ {
 		if p := j.unrequested.Pop(); !j.knows(p) {
 			j.send(j.request(now, p)...)
 		}
