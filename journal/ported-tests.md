@@ -106,6 +106,5 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | the mark of `sim.TestABurstBeyondTheHardwareIsListed` | P12 fails for its own reason | The test is unchanged. The first violations that it prints are now of late listings, so the mark takes either wording of `listed` | read: it was **weaker.** That wording is of items that were listed in time, so the mark could have outlived the bug. The test now also counts the items that are never listed, 5,634 of 9,000, and the mark takes only that |
 | `sim.TestARosterChangeMakesNoBurstOfWork` | as named | It skips under `-short`, and so under the race detector | read: yes. CI's job `sim` runs it whole, and the detector still has the other simulations of roster changes and `e2e/rosterchange` |
 | the promise check's `remembered` | a node remembers what it has shown | It took `memory_unread` for forgetting, though that says that the node cannot tell. It now accepts that word of a call during which that node was paused, and of no other. The planted lie says it with no pause | read: it accepts one more answer, which the API documents and which denies nothing. Any denial still fails |
-| `juror.TestAPressedLeadProposesRecountsAtThePlannedRate` | recounts do not starve behind slow ballots | `…BeyondThePlannedRate`: the same scene. It asks for 1.1 times the planned rate, where it asked for 0.8. Its upper limit went with the rule, which made counts late | read: stricter on starving, and **weaker** by the limit whose rule has gone. The simulations of overload still require first listings in time |
 | the prover's transcript `full-jury` | recounts wait while listings are late and mail is held back, and go afterwards | `TestRecountsGiveWayInAnOverloadButNeverStop`. Up to a third may now go meanwhile, and some must; the rest must go within 3 s | read: yes, for the new rule, and it adds a pace under the planned mail. It asks for half of the backlog in those 3 s, and not for all the rest |
 | the lab's checker, across a roster change | 95% of the members list an item | A leaver stops counting from its own first answer of the epoch that drops it, at most 2 s early. Seed 8110249 of the soak had failed for leavers with fast clocks | read: weaker only by those 2 s, which sound clocks are allowed. New cases show that one who leaves sooner, or stays, is not excused |

@@ -94,7 +94,8 @@ func (j *Juror) mayJudge(now role.Moment) bool {
 
 // swamped says that recounts must wait for listings. A backlog does so even at a juror with room, as the slowest voters set a jury's speed.
 func (j *Juror) swamped(now role.Moment) bool {
-	return j.stuck && now.Pressed || j.late && len(j.cases)+len(j.candidates) > rules.MaxEntries
+	backlog := len(j.cases)+len(j.candidates) > rules.MaxEntries
+	return j.stuck && (now.Pressed || backlog) || j.late && backlog && j.seat.HoldsMailBack(now, params.HeldMail)
 }
 
 // findStuck keeps liars from having a jury look alive, by voting only for checkpoints and for their own items. They might

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/juror"
 	"tallyfold.org/tallyfold/internal/core/params"
@@ -405,12 +406,35 @@ func TestAPressedLeadKeepsUpWithRecounts(t *testing.T) {
 	}
 }
 
-// Recounts must not starve behind late listings and slow ballots. A backlog goes only at more than the planned rate.
-func TestAPressedLeadProposesRecountsBeyondThePlannedRate(t *testing.T) {
-	const seconds, perTick, ballotTakes = 20, 12, 4 * time.Second
+// Recounts must neither starve behind late listings and slow ballots, nor take more than was planned for them.
+func TestAPressedLeadProposesRecountsAtThePlannedRate(t *testing.T) {
 	s, _ := begin()
 	s.Now.Pressed = true
-	holders, votes, proposed := network.Roster.IDs(), map[time.Duration][]wire.Message{}, 0
+	if proposed, planned := s.offerTooManyRecounts(4 * time.Second); 5*proposed < 4*planned || proposed > planned+rules.MaxEntries/2 {
+		t.Errorf("it proposed %d recounts, where %d were planned", proposed, planned)
+	}
+}
+
+func TestAPressedLeadWhoseListingsAreOnTimeWorksOffABacklog(t *testing.T) {
+	s, _ := begin()
+	s.Now.Pressed = true
+	if proposed, planned := s.offerTooManyRecounts(time.Second); 10*proposed < 11*planned {
+		t.Errorf("it proposed %d recounts, where %d were planned", proposed, planned)
+	}
+}
+
+func TestALeadWithRoomLeavesABacklogWhileListingsAreLateAndMailIsHeld(t *testing.T) {
+	s, _ := begin()
+	s.Now.Pace = flow.PaceOf(s.Seat.PlannedMail())
+	if proposed, _ := s.offerTooManyRecounts(4 * time.Second); proposed > rules.MaxEntries {
+		t.Errorf("it proposed %d recounts", proposed)
+	}
+}
+
+// offerTooManyRecounts brings a lead 220 a second, and 20 listings.
+func (s *stage) offerTooManyRecounts(ballotTakes time.Duration) (proposed, planned int) {
+	const seconds, perTick = 20, 12
+	holders, votes := network.Roster.IDs(), map[time.Duration][]wire.Message{}
 	for tick := range int(seconds * time.Second / params.Tick) {
 		for i := tick * perTick; i < (tick+1)*perTick; i++ {
 			p, count := rules.Proof{Item: rulestest.Item(i), CountedIn: jury.Epoch}, 4
@@ -438,7 +462,5 @@ func TestAPressedLeadProposesRecountsBeyondThePlannedRate(t *testing.T) {
 			s.j.TakeUpdate(s.Now, u)
 		}
 	}
-	if planned := seconds * network.Roster.Sizes.PlannedListings; 10*proposed < 11*planned {
-		t.Errorf("it proposed %d recounts, where %d were planned", proposed, planned)
-	}
+	return proposed, seconds * network.Roster.Sizes.PlannedListings
 }

@@ -11,6 +11,8 @@ const (
 	StarvedFactor  = 16
 	// A pace of LoosePace times the mean holder's rate holds little mail back.
 	LoosePace = 3
+	// A pace of HeldMail times the planned mail holds large relays back. Recounts then give way to late listings.
+	HeldMail = 8
 	// PaceEvery is how often a peer sets its pace. A link brings a word no oftener.
 	PaceEvery = Heartbeat / 2
 	// PressedFor is for how long a peer stays pressed after the last sign of it.
