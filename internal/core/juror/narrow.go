@@ -29,12 +29,12 @@ func (j *Juror) noteWidening(now role.Moment, b *ballot) {
 	}
 }
 
-// needsAll says whether the narrow part will not do for a ballot: it has fallen short and shown no quorum since, or its links are gone,
+// needsAll says whether the narrow part will not do for a ballot: it has lately fallen short and shown no quorum since, or its links are gone,
 // or its votes have stopped coming, or only the last few are late. Those are awaited longer if a quorum has lately voted.
 func (j *Juror) needsAll(now role.Moment, b *ballot, up func(rank int) bool) bool {
 	willing := j.jury.NarrowCarries(func(rank int) bool { return j.votedAt[rank] > max(0, b.began-now.Stretch(params.Idle)) && up(rank) })
 	absent := j.worked >= now.Stretch(params.Heartbeat) && !j.jury.NarrowCarries(up) // At first its links may still be coming up.
-	if absent || b.began < j.wideUntil || !willing && !j.width.Narrow(j.jury) {
+	if absent || b.began < j.wideUntil || !willing && j.width.WideSince(j.jury, b.Time.Add(-params.Stuck)) {
 		return true
 	}
 	wait, most := ballotTime(now, b.class, len(b.points)), params.Idle

@@ -25,5 +25,10 @@ func (w *Width) Take(verified rules.VerifiedUpdate) {
 	}
 }
 
+// WideSince says whether a jury has needed the rest for a proposal of some time or later, and has not done without them since.
+func (w Width) WideSince(jury *rules.Jury, t time.Time) bool {
+	return !w.Narrow(jury) && (jury.NarrowRanks == 0 || !w.wideAt.Before(t))
+}
+
 // Narrow says whether a jury's narrow part will do.
 func (w Width) Narrow(jury *rules.Jury) bool { return jury.NarrowRanks > 0 && jury.Epoch != w.wideIn }
