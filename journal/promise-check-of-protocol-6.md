@@ -98,11 +98,16 @@ It missed a crash on a page of other committees' reports (`b6d2f9e3`), that liar
 | 33 | 5c2b403c | ten scenes, nine of them on two cores | 90104 | 35-63% | **exit 1:** `mixed` (`remembered`, 1 of 479), by a fault of that rule, which was [replaced](ported-tests.md) | P11 |
 | 34 | d60583e2 | `claims` twice, on one core | 81930, 81931 | 98-99% | **exit 1:** `count`, 10 of 118 and 6 of 90 | P8 |
 | 35 | d60583e2 | `overload`, `held_back`, `narrow`, `reseed_twice` | 90105 | 39-59% | held | not read |
+| 36 | d60583e2 | outside check, four faults, on five cores | 90106 | not measured | **exit 1:** `available`, 14 of 1,190. See below | |
+| 37 | d60583e2, baf59d59 | the same, twice, to measure it; the second time with cheaper clients | 90106 | about 85%, and 65% | held | |
 
 **Run 24 was the machine's fault.** Both of its failures come back when the cores are full, and neither does with room.
 On one core, `claims` has 42 of 115 and 33 of 97 counts late, and lists everything in time. The node of run 21 does worse there: 50 of 77 and 42 of 57 counts, and 24 and 33 listings. That is L130.
 In `power` the slowest lookup took 1.2 s on four cores, 3.1 s on two and 13 s on one, where no sync took over 0.3 s. So to blame the disk was a guess, and probably a wrong one: 38 starts at once need the processor.
 A slow disk can do the same, though. With 0.2 s added to each sync, a start answered after 3.0 s, as it makes 14 in a row. Each scene now prints its slowest sync.
+
+**Run 36.** The node that we looked at logged no staleness in the seconds that were held against it, but calls took up to 3.6 s. We blame full cores, and have not proved it.
+The clients started a `tallylab stamp` for each call, which took about 1.7 of the five. They now keep one running for each node. The mail and the rules are the same.
 
 **The ring, and heads that skip the disk.** Each node gets an ext4 of its own, which is shut down without a flush, so all that was not synced is lost.
 In `torn`, `strace` kills a node as it syncs its ring, and any sectors of that write are zeroed. A call every 20 ms turns the ring over every few seconds. No accepted report, receipt or listing was lost, and nobody denied wrongly.

@@ -8,6 +8,7 @@ import os
 import select
 import signal
 import subprocess
+import threading
 import time
 from types import SimpleNamespace as Row
 
@@ -27,6 +28,9 @@ class Network:
         self.nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
         self.all = list(range(size))
         self.handles = [os.pidfd_open(node["pid"]) for node in self.nodes]
+        command = [programs / "tallylab", "stamp", f"--dir={folder}", "-"]  # To start one for each call would take two cores.
+        self.gateways = [(threading.Lock(), subprocess.Popen(command + [f"--node={n}"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+                         for n in self.all]
         start = json.loads((folder / "node-0000/genesis.json").read_text())["start"]
         self.record = Row(
             size=size, start=datetime.datetime.fromisoformat(start).timestamp(),
@@ -52,8 +56,10 @@ class Network:
         return answer
 
     def stamps(self, node, fingerprints):
-        command = [self.programs / "tallylab", "stamp", f"--dir={self.folder}", f"--node={node}"]
-        return json.loads(subprocess.check_output(command + fingerprints))["observations"]
+        turn, gateway = self.gateways[node]
+        with turn:
+            print(*fingerprints, file=gateway.stdin, flush=True)
+            return json.loads(gateway.stdout.readline())["observations"]
 
     def verifies(self, document):
         path = self.folder / f"verify-{os.urandom(8).hex()}.json"

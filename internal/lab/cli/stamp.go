@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"bufio"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,13 +23,26 @@ func stampCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "stamp --dir D --node I FINGERPRINT...",
 		Short:   "Print a POST /v1/observations body, as if messages had just reached a node",
+		Long:    "Print a POST /v1/observations body, as if messages had just reached a node.\nWith - for the fingerprints, print one for each line of standard input.",
 		Example: "  tallylab stamp --dir /tmp/net --node 3 $(sha256sum <message.eml | cut -c-64)",
 		RunE: func(cmd *cobra.Command, fingerprints []string) error {
-			body, err := stamp(dir, node, fingerprints)
-			if err != nil {
-				return err
+			answer := func(fingerprints []string) error {
+				body, err := stamp(dir, node, fingerprints)
+				if err != nil {
+					return err
+				}
+				return json.NewEncoder(cmd.OutOrStdout()).Encode(body)
 			}
-			return json.NewEncoder(cmd.OutOrStdout()).Encode(body)
+			if !slices.Equal(fingerprints, []string{"-"}) {
+				return answer(fingerprints)
+			}
+			lines := bufio.NewScanner(cmd.InOrStdin())
+			for lines.Scan() {
+				if err := answer(strings.Fields(lines.Text())); err != nil {
+					return err
+				}
+			}
+			return lines.Err()
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the --dir of tallylab up (required)")
