@@ -36,6 +36,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [jurys-ceiling](jurys-ceiling.md) | a jury that begins narrow, and does no more in a stall; six faults of our own on the way |
 | [one-certificate](one-certificate.md) | listings carry the pulse and ready recounts; the beat of several juries |
 | [late-jury](late-jury.md) | why recounts failed first among 1,000 peers; retries that only offer |
+| [recount-backlog](recount-backlog.md) | six reasons why counts were late after a cut; a first mend that lost items; what a certificate costs |
 | [proofs-on-demand](proofs-on-demand.md) | why a late jury is sent only the recounts and junk that are proposed; how few recounts would do |
 | [signature-count](signature-count.md) | who checks what, and what was saved |
 | [heads](heads.md) | a list is whole if witnesses have signed for it, whatever the neighbours say |
