@@ -14,5 +14,6 @@ So in a large network a rumoured item stays in doubt for longer: about 40 s at l
 
 **That was not enough.** With it, one cut among 1,000 left idle nodes at 1.1%. In another the jury stalled for 45 s, and as it came back every node rose to 9% outside its ticks, and the network stalled again.
 By our reading, all fetched at once, and nothing paced refusals or short pages: a poll that under half answered drew 199 again every 2.5 s.
-A node now asks over 32 members at 40 a second, over the square of the tempo, and as at the slowest tempo while it is stale. At that tempo a round takes 80 s, and unlisted mail is in doubt meanwhile.
+Where there are over 32 members to ask, all queries now share one budget: 16 a second, over the square of the tempo, after a burst of 398 in calm. A stale node makes one a second.
+At the slowest tempo a fetch so takes three to seven minutes, and unlisted mail is in doubt meanwhile.
 `TestAPollThatAllRefuseGivesWayOnFullMachines` has 199 queries in a minute, where it had 4,776.

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -41,6 +43,8 @@ type Network struct {
 	StartOf func(epoch uint64) time.Time
 	// Tempo, if set, returns how many times slower the node's machine or neighbours need it to poll.
 	Tempo func() float64
+
+	budget *rate.Limiter
 }
 
 func (net *Network) noteOf(n rules.Note) note { return note{n.Hash, seconds(net.StartOf(n.CountedIn))} }
@@ -117,6 +121,7 @@ func (s *Store) lacks(hash uint64, now time.Time) (possibly, likely bool) {
 func (s *Store) FetchMissed(net Network) (run func(context.Context)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	net = net.withBudget()
 	s.net.Store(&net)
 	s.gaps.current, s.gaps.next = net.Current, max(1, s.lacksFrom)
 	return func(ctx context.Context) {
@@ -160,7 +165,11 @@ func (s *Store) keepFetching(ctx context.Context, net Network) {
 	var retry time.Duration  // the pause after the last fetch, if that left something undecided
 	var retryAt, askedAt, gap time.Time
 	var pages atomic.Int64 // of the last fetch
-	net.Draw = counting(net.Draw, &pages)
+	net.Draw = afterEachQuery(net.Draw, func(err error) {
+		if err == nil {
+			pages.Add(1)
+		}
+	})
 	fetched, abandon := make(chan bool, 1), func() {}
 	for calm := false; s.awaitLook(ctx, calm); {
 		if len(fetched) > 0 {
@@ -216,23 +225,6 @@ func (s *Store) keepFetching(ctx context.Context, net Network) {
 			})
 		}
 		calm = current && doubt == "" && asked == 0
-	}
-}
-
-// counting has the drawn members add up the pages that they give.
-func counting(draw func() ([]Ask, int), pages *atomic.Int64) func() ([]Ask, int) {
-	return func() (counted []Ask, peers int) {
-		members, peers := draw()
-		for _, ask := range members {
-			counted = append(counted, func(ctx context.Context, query []byte) ([]byte, error) {
-				page, err := ask(ctx, query)
-				if err == nil {
-					pages.Add(1)
-				}
-				return page, err
-			})
-		}
-		return counted, peers
 	}
 }
 

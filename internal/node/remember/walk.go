@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
@@ -23,9 +22,6 @@ const (
 	fetchBytesPerSecond = 128 << 10
 	// queryBytes is what a query counts for besides its page.
 	queryBytes = 1 << 10
-	// More than fewMembers are asked at most one in leastQueryGap. A refusal costs a connection too.
-	fewMembers    = 32
-	leastQueryGap = 25 * time.Millisecond
 )
 
 // A walk goes through the summaries of some time or later, newest first, and keeps those that it had to fetch.
@@ -159,17 +155,6 @@ func (w *walk) fetch(ctx context.Context, ref rules.Ref) outcome {
 	return withheld
 }
 
-// queryGap gives way to the list. After a long stall every node fetches at once, and could so cause the next stall.
-func (net *Network) queryGap() time.Duration {
-	tempo := 1.0
-	if _, current := net.Current(); !current {
-		tempo = params.MaxTempo
-	} else if net.Tempo != nil {
-		tempo = max(1, net.Tempo())
-	}
-	return time.Duration(tempo * tempo * float64(leastQueryGap))
-}
-
 // canvass asks members in order, at first so many at once, until take is content with a page or all have been asked.
 // It returns those that answered; and if take is content, those that it did not ask, and last the one that gave that page.
 func (net *Network) canvass(ctx context.Context, members []Ask, atOnce int, q query, take func(page) (content bool)) (answered, next []Ask) {
@@ -182,8 +167,11 @@ func (net *Network) canvass(ctx context.Context, members []Ask, atOnce int, q qu
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers, many := make(chan answer, len(members)), len(members) > fewMembers
+	answers := make(chan answer, len(members))
 	for awaited := 0; awaited+len(members) > 0; {
+		if len(members) > 0 {
+			net.awaitBudget(ctx)
+		}
 		for ; awaited < atOnce && len(members) > 0; awaited, members = awaited+1, members[1:] {
 			ask := members[0]
 			asking.Go(func() {
@@ -202,9 +190,6 @@ func (net *Network) canvass(ctx context.Context, members []Ask, atOnce int, q qu
 				if answered = append(answered, a.from); take(p) {
 					return answered, append(slices.Clip(members), a.from)
 				}
-			}
-			if many {
-				sleep(ctx, net.queryGap())
 			}
 		}
 	}
