@@ -13,8 +13,7 @@ import (
 const maxBatch = 512
 
 // weightBytes is the size of the secret weights, without which two false signatures could cancel.
-// They are drawn anew for each check, so a forger gets one guess in 2^64 for each that it can make a peer do, and none offline.
-const weightBytes = 8
+const weightBytes = 16
 
 // An equation is ZIP-215's for a batch: [8](Σ z·R + Σ z·k·A - (Σ z·s)·B) = 0. The library's has a
 // term A for each signature. Stamps share a few keys, so this has one for each key, which halves the work.
