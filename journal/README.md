@@ -184,6 +184,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | | Open |
 |---|---|
 | A60 | [A long cut leaves nodes in doubt](bugs/a-long-cut-leaves-nodes-in-doubt.md) |
+| A130 | [Liars who hold a committee slow its tempo, and can keep a count low](bugs/liars-slow-a-committees-tempo.md) |
 | K7 | [Pausing half of a jury made every peer stale](bugs/half-a-jury-stopped-the-network.md) |
 | L130 | [Full machines list little](bugs/full-machines-list-little.md) |
 | L130 | [After a cut, fetching past listings filled the machines](bugs/fetching-past-listings-filled-machines.md) |
@@ -564,7 +565,6 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | W1 to W3 | [Copies could leave after `saved`; a late tick starved the rest; a repeat waited for its sync](bugs/copies-could-leave-after-saved.md) |
 | | [A clock that jumped made known senders strangers](bugs/clock-jump-forgot-senders.md) |
 | | [A forkable quorum, an unchecked address, and a key that the node could not read](bugs/three-slips-in-signing-and-keys.md) |
-| A130 | [Liars who held a committee slowed its tempo, and kept a count low](bugs/liars-slow-a-committees-tempo.md) |
 | | [Hosted liars kept a node stale before any attack](bugs/hosted-liars-kept-a-node-stale.md) |
 | | [A gateway kept its node's old id](bugs/gateway-kept-old-id.md) |
 | | [An applicant could aim an authority's probe at its private network](bugs/a-probe-could-be-aimed-inward.md) |

@@ -1,6 +1,6 @@
-# Liars who held a committee slowed its tempo, and kept a count low (A130)
+# Liars who hold a committee slow its tempo, and can keep a count low (A130)
 
-**Fixed.**
+**Open,** but for peers that are a few milliseconds apart.
 
 **How it showed.** The documents said that liars alone cannot take a peer's tempo over 2. We staged 24 idle peers, of which eight liars, all in one committee, send everything 2 s late.
 That committee's honest members went to a tempo of 4, and so were pressed. One campaign's counts took 6 and 9 s, where 20 s are allowed, so we wrote that it cost only time.
@@ -12,10 +12,13 @@ Among 1,000, liars hold about one committee in twenty. In the seed they were the
 - Pressed provers put their recounts off for half an epoch.
 - A voter holds its vote until the proposer's rank can have had its turn, which it reckons in round trips. At 2 s each, its vote came after an unpressed proposer's ballot had ended.
 
-**Fix.** The links to mates count as slow only as far as over three quarters of them are. Liars who are that many can still press the few members that are left.
-It costs a little on full lines, which show later. In one simulation each, a surge had 768 listings for 818, and through a restart 95% of reports were saved for 99%.
+**A part of a fix.** The median mate's link counts as at most four times slower than the median of all links. The seed then passes.
+But that multiplies distance: with 25 ms between honest peers, the tempo is 4 again.
 
-**What failed.** In `8ecc5ed4` the median mate's link counted as at most four times slower than the median of all links. That multiplies distance: with 25 ms between honest peers, the tempo was 4 again.
-A bound on the round trip alone mended the seed, but left the members pressed.
+**What failed.** In `31dae80b` the links to mates counted as slow only as far as over three quarters of them were. That held at any distance, and passed the overload scenes.
+But liars are a quarter of most committees, and by echoing at once they could hide full lines. We have no such liar, so we set the mates' strain and round trip to zero, which is the most that they could do.
+Surges then left 27% and 50% of the answers stale, and through a restart 26% of the reports were saved, for 99%. That is worse than this bug, so we went back.
 
-**Tests.** `TestLiarsWhoHoldACommitteeDoNotPressItsMembers`, `TestLiarsWhoEchoLateKeepNoCountOfTheirCommitteeLow` and `TestTheSeedWithLateLiarsInHalfOfAJury`.
+**Not tried.** Full lines strain every committee, and liars only those that they hold. So the other committees' words could bear out the tempo, as they do the pace.
+
+**Tests.** `TestLiarsWhoHoldACommitteeDoNotPressItsDistantMembers` (marked), `TestLiarsWhoHoldACommitteeDoNotPressItsMembers`, `TestLiarsWhoEchoLateKeepNoCountOfTheirCommitteeLow` and `TestTheSeedWithLateLiarsInHalfOfAJury`.

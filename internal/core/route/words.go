@@ -23,10 +23,8 @@ type Load struct {
 	// Full says that most of the links are holding messages up.
 	Full bool
 	// Strain is the time that a message and its echo take on the median link, over that which shows a full one.
-	Strain float64
-	// WideStrain and RoundTrip are those that over three quarters of the links have. Liars are the median of many a committee.
-	WideStrain float64
-	RoundTrip  time.Duration
+	Strain    float64
+	RoundTrip time.Duration // the median
 }
 
 // Load returns that of the links to some neighbours.
@@ -40,14 +38,13 @@ func (ls *Links) Load(now time.Duration, neighbours []roster.ID) Load {
 	if len(heard) == 0 {
 		return Load{}
 	}
-	most, wide, word := len(heard)/2+1, len(heard)*3/4+1, func(l *link) flow.Pace { return l.word }
+	most, word := len(heard)/2+1, func(l *link) flow.Pace { return l.word }
 	return Load{
-		Most: highest(heard, most, word), Few: highest(heard, wide, word),
-		Tempo:      highest(heard, most, func(l *link) flow.TempoWord { return l.tempo }),
-		Full:       lo.CountBy(heard, func(l *link) bool { return now < l.window.fullUntil }) >= most,
-		Strain:     float64(highest(heard, most, (*link).delay)) / float64(ls.slowEcho()),
-		WideStrain: float64(highest(heard, wide, (*link).delay)) / float64(ls.slowEcho()),
-		RoundTrip:  highest(heard, wide, (*link).roundTrip),
+		Most: highest(heard, most, word), Few: highest(heard, len(heard)*3/4+1, word),
+		Tempo:     highest(heard, most, func(l *link) flow.TempoWord { return l.tempo }),
+		Full:      lo.CountBy(heard, func(l *link) bool { return now < l.window.fullUntil }) >= most,
+		Strain:    float64(highest(heard, most, func(l *link) time.Duration { return l.delay() })) / float64(ls.slowEcho()),
+		RoundTrip: highest(heard, most, (*link).roundTrip),
 	}
 }
 

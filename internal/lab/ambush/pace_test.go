@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -76,7 +77,19 @@ func lateHome(t *testing.T, distance time.Duration) (w *world, liars []roster.ID
 
 func TestLiarsWhoHoldACommitteeDoNotPressItsMembers(t *testing.T) {
 	t.Parallel()
-	for _, distance := range []time.Duration{0, 50 * time.Millisecond, 150 * time.Millisecond} {
+	wantNoMemberPressed(t, 0)
+}
+
+func TestLiarsWhoHoldACommitteeDoNotPressItsDistantMembers(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "A130", `has a tempo of`) {
+		return
+	}
+	wantNoMemberPressed(t, 50*time.Millisecond, 150*time.Millisecond)
+}
+
+func wantNoMemberPressed(t *testing.T, distances ...time.Duration) {
+	for _, distance := range distances {
 		w, liars := lateHome(t, distance)
 		for _, id := range w.others(16, liars) {
 			if tempo := w.status(id).Tempo; tempo > params.PressedTempo {
