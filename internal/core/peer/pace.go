@@ -109,11 +109,8 @@ func (p *Peer) addRolesSigns(t *term, signs *flow.Signs) {
 		others := slices.DeleteFunc(slices.Clone(router.Neighbours), router.IsMate)
 		signs.Most = min(signs.Most, p.links.Load(p.now.Mono, others).Most)
 	}
-	// Jurors are too few to move a median. Among one peer's neighbours liars can be most of them, so their word needs a sign beside it.
-	if t.prover.KeptWaiting(p.now) {
-		jurors := p.links.Load(p.now.Mono, t.neighbouringJurors(p.now.Epoch))
-		signs.Most, signs.Few = max(signs.Most, jurors.Most), max(signs.Few, jurors.Most)
-	}
+	// A late jury's word holds back only recounts. Proofs that wait are sent again, but mail that waits expires.
+	t.prover.JuryPace = p.links.Load(p.now.Mono, t.neighbouringJurors(p.now.Epoch)).Most
 }
 
 func (t *term) neighbouringJurors(epoch uint64) (jurors []roster.ID) {
