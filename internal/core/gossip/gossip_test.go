@@ -235,7 +235,7 @@ func TestInAHurryNobodyWaitsForALiarsTimeout(t *testing.T) {
 }
 
 // Node 1 serves every other update, and always announces first.
-func TestALiarThatServesSomeUpdatesDelaysOnlyOne(t *testing.T) {
+func TestALiarThatServesSomeUpdatesDelaysNone(t *testing.T) {
 	m := newMesh(gossip.Updates, 3)
 	for n := range 10 {
 		u := thing(3 * n)
@@ -245,7 +245,7 @@ func TestALiarThatServesSomeUpdatesDelaysOnlyOne(t *testing.T) {
 			m.send(from, []wire.Message{gossip.Names(wire.Announce, gossip.Updates, u.Period, []gossip.ID{nameOf(u)}).For(0)})
 			m.run(params.Tick)
 		}
-		if m.run(roundTrip); n > 0 && n%2 == 0 && !m.nodes[0].Has(u.Period, nameOf(u)) {
+		if m.run(roundTrip); n%2 == 0 && !m.nodes[0].Has(u.Period, nameOf(u)) {
 			t.Errorf("update %d waits for the liar", n)
 		}
 		m.run(time.Second)
