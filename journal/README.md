@@ -44,6 +44,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [fairness](fairness.md) | who goes first when liars make true junk; but for its discount for short proofs |
 | [payers](payers.md), [offers](offers.md) | why counts came late under junk; letting a juror choose what it is sent |
 | [one-queue](one-queue.md) | what a peer does when there is too much to do |
+| [quick-listing](quick-listing.md) | a slow tempo spares the steps of a first listing |
 | [tempo](tempo.md) | a network that is short of CPU slows down, and holds mail back last |
 | [strain](strain.md) | one measure and one law set the pace |
 | [wheel](wheel.md) | reports and shares wait for their seats' slots, and so share frames |

@@ -32,7 +32,8 @@ type Metronome struct {
 	// room is what a tick can spend on messages and still be short, and spent the most that one has lately used.
 	room, spent params.Work
 
-	tickedAt, asked time.Duration
+	tickedAt, asked             time.Duration
+	awaitedUntil, troubledUntil time.Duration
 }
 
 // Tick notes that a tick begins, and whether much mail has come since the last.
@@ -60,10 +61,16 @@ func (m *Metronome) Tick(now time.Duration, tookMail bool) {
 // Spend notes how much of Work was used.
 func (m *Metronome) Spend(work params.Work) { m.spent = max(work, m.spent*63/64) }
 
+// Await notes that listings wait for this peer's ticks. Such peers are few, and have half of a listing's hops, so their ticks stay short while they cope.
+func (m *Metronome) Await() { m.awaitedUntil = m.tickedAt + params.BallotLife }
+
 // Next returns how long after this tick the next should begin. A longer tick saves only CPU, so only a want of that makes it so.
 // A peer may doze if no tick has lately had much to do.
 func (m *Metronome) Next(mayDoze bool) time.Duration {
-	if m.asked = time.Duration((1 + m.crowding) * float64(params.Tick)); mayDoze && m.spent < params.FirstWork {
+	if m.asked = params.Tick; !m.Coping() || m.tickedAt >= m.awaitedUntil {
+		m.asked += time.Duration(m.crowding * float64(params.Tick))
+	}
+	if mayDoze && m.spent < params.FirstWork {
 		m.asked = max(m.asked, 2*params.Tick)
 	}
 	return m.asked
@@ -74,6 +81,9 @@ func (m *Metronome) Next(mayDoze bool) time.Duration {
 func (m *Metronome) Set(most TempoWord, strained, spared bool) TempoWord {
 	const justPressed = params.PressedTempo - 0.75
 	m.crowding = min(params.MaxTempo-1, max(0, float64(m.Late)/float64(params.LateStep)-1, m.crowding-2*params.TempoEase))
+	if strained || spared || m.Starved() || 1+m.heard > params.CopingTempo {
+		m.troubledUntil = m.tickedAt + params.Lag
+	}
 	if strained { // One hiccup should cost little.
 		m.need += justPressed
 	} else if !spared || m.need > justPressed || !m.Pressed() {
@@ -93,6 +103,9 @@ func (m *Metronome) Pressed() bool { return m.Tempo() > params.PressedTempo }
 
 // Crowded says that ticks have lately had to wait for a core.
 func (m *Metronome) Crowded() bool { return m.crowding > 0 }
+
+// Coping says that the peer is crowded, but that the tempo has more to give, and nothing has lately waited long or been held back.
+func (m *Metronome) Coping() bool { return m.Crowded() && m.tickedAt >= m.troubledUntil }
 
 // Starved says that ticks are late even at the slowest tempo.
 func (m *Metronome) Starved() bool { return m.Late > params.Tick }

@@ -74,3 +74,26 @@ func TestTheTempoFollowsTheWaitForACore(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAwaitedPeerKeepsShortTicksOnlyWhileItCopes(t *testing.T) {
+	var c crowd
+	for _, step := range []struct {
+		name    string
+		wait    time.Duration
+		awaited bool
+		short   bool
+	}{
+		{"a crowd", 3 * params.LateStep, false, false},
+		{"a proof", 3 * params.LateStep, true, true},
+		{"starvation", 2 * params.Tick, true, false},
+		{"its end", 3 * params.LateStep, true, true},
+		{"the last proof", 3 * params.LateStep, false, false},
+	} {
+		if c.run(10*time.Second, step.wait, 0); step.awaited {
+			c.Await()
+		}
+		if tick := c.Next(false); tick == params.Tick != step.short {
+			t.Errorf("after %s a tick lasts %v", step.name, tick)
+		}
+	}
+}

@@ -168,7 +168,7 @@ func (j *Juror) gather(now role.Moment) {
 		wanted := func(o gossip.Offer) bool {
 			return now.Mono-o.Since <= params.BallotLife && j.wants(now, named(o.ID), class(of) == loud)
 		}
-		for _, m := range f.Tick(now.Mono, now.Stretch(now.RoundTrip), wanted) {
+		for _, m := range f.Tick(now.Mono, now.Urgent().Stretch(now.RoundTrip), wanted) {
 			m.Loud = class(of) == loud
 			j.send(m)
 		}

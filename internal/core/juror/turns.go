@@ -57,11 +57,13 @@ func (j *Juror) gathering(now role.Moment, of class) time.Duration {
 	if of != listing {
 		return params.SlowBeat(j.seat.Sizes().Juries, j.seat.EpochLength())
 	}
-	return min(now.Slow(params.Beat(j.seat.Sizes().Juries)), params.LongestBeat)
+	return min(now.Urgent().Slow(params.Beat(j.seat.Sizes().Juries)), params.LongestBeat)
 }
 
 // trip is the unit of a juror's waits. On full lines the long messages of a ballot are late, though heartbeats are not.
-func trip(now role.Moment) time.Duration { return max(now.RoundTrip, now.Stretch(2*params.Tick)) }
+func trip(now role.Moment) time.Duration {
+	return max(now.RoundTrip, now.Urgent().Stretch(2*params.Tick))
+}
 
 // ballotTime is how long a ballot is given. In one round trip the votes go and the update comes. The rest are for jurors to fetch proofs.
 // Only those of plain listings are short, and mostly there already.
@@ -86,7 +88,7 @@ func (j *Juror) due(now role.Moment, w *waiting) time.Duration {
 		at, step = w.since+now.Stretch(wait), 3*step
 	}
 	if j.rank != j.lead {
-		if at += now.Stretch(params.Grace) + j.behind(j.rank, step); j.beatAt > w.since { // The lead is at work, and may have got the proof later.
+		if at += now.Urgent().Stretch(params.Grace) + j.behind(j.rank, step); j.beatAt > w.since { // The lead is at work, and may have got the proof later.
 			at += wait/2 + trip(now)
 		}
 	}

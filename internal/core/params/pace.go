@@ -24,6 +24,8 @@ const (
 	// A peer needs a tempo of as many times LateStep as its ticks are late. Over PressedTempo it also puts off what can wait.
 	LateStep     = 5 * time.Millisecond
 	PressedTempo = 2
+	// Once most neighbours need over CopingTempo, first listings are slowed like all else.
+	CopingTempo = 3.5
 	// TempoEase is how far the tempo comes back in a turn: all the way in 15 s.
 	TempoEase = 0.1
 	// These make a strain of one: a message's wait for its turn, a plain listing's at a juror,

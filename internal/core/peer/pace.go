@@ -45,7 +45,10 @@ func (p *Peer) isOverdue(in incoming) bool {
 
 // fetchUpdates leaves more time on a full line or machine, where a second copy of an update holds up the next.
 func (p *Peer) fetchUpdates() {
-	updates, roundTrip := p.feed.Updates, max(p.survey.RoundTrip, min(p.now.Slow(p.survey.RoundTrip), params.SlowEcho))
+	updates, roundTrip := p.feed.Updates, p.survey.RoundTrip
+	if !p.now.Crowded || p.metronome.Starved() { // Otherwise long ticks are the cause, and the round trip shows those.
+		roundTrip = max(roundTrip, min(p.now.Slow(roundTrip), params.SlowEcho))
+	}
 	if updates.Narrow = p.pacing.all.Full; updates.Narrow {
 		roundTrip += params.SlowEcho / 2
 	}
