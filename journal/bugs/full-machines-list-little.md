@@ -73,3 +73,11 @@ After it, we reckon that the mail which could not cross takes 3 s of every machi
 Meanwhile the cores are shared equally, and a large relay gets less than taking its mail costs. The largest ticks once a second and holds 5,600 reports back.
 
 This does not show that no fix exists, as saving could wait for listing. Ignoring the pace tenfold left 33 listed and 261 count, and added 5 stale. Cheaper nodes are what has moved this edge so far.
+
+## A late jury held all mail back
+
+After a site's cut among 1,000, at `33003f47`, 135 items were never listed and 7,800 reports expired unsent. The pace stayed near 14 for a minute, also while the machines were 68% busy.
+Of the 273 peers that were not pressed at 80 s, 226 were exactly at their floor. We infer the cause from those samples; no test reproduces it.
+A peer that had sent a first proof again went by its seven or so neighbouring jurors, whose word is 3 to 14 while listings wait. And no word rises far above its own peer's pace, so those held the rest down.
+
+That relieves a jury little, as it stops only the large relays. A proof that waits is sent again, but mail that waits expires. So the jurors' word now holds back only recounts.
