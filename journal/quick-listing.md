@@ -41,3 +41,4 @@ A peer does this only while it *copes*: it is not starved, nothing has waited lo
 | The clock of progress follows the square root too | `saved` p99 17.8 → 13.6 s, at no cost that one seed shows. It would move every retry in an overload, so we left it |
 | Only the holder's wait for a receipt does | 13.7 s, for 2% more CPU. **The target of 10 s needs a tempo under 2,** where turns are not doubled |
 | The driver polls for updates between long ticks | Not measured. It could save 0.15 s, and we reckon that it costs every peer a twentieth |
+| A tempo step for each 8 or 10 ms of lateness, and not 5 | Among 265 and 270 real peers, p99 went from 9.6 to 3.7 s in one pair of runs, and from 5.8 to 8.3 in another. Each time the run on the busier host lost, so we kept the slack |
