@@ -81,3 +81,7 @@ Of the 273 peers that were not pressed at 80 s, 226 were exactly at their floor.
 A peer that had sent a first proof again went by its seven or so neighbouring jurors, whose word is 3 to 14 while listings wait. And no word rises far above its own peer's pace, so those held the rest down.
 
 That relieves a jury little, as it stops only the large relays. A proof that waits is sent again, but mail that waits expires. So the jurors' word now holds back only recounts.
+
+One run each of that cut: with this and the jury's putting listings before recounts, no item was unlisted, and 543 counts were late. The jury's change alone left 213 never listed.
+**This change alone collapsed:** the list was old for 30 s, and 5,648 items were never listed. The first run's machines were a tenth quicker than the others'.
+So the jurors' word still holds mail back once the list is 18 s old. That rule came after those runs, and no test shows what it gains.

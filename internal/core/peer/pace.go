@@ -112,8 +112,11 @@ func (p *Peer) addRolesSigns(t *term, signs *flow.Signs) {
 		others := slices.DeleteFunc(slices.Clone(router.Neighbours), router.IsMate)
 		signs.Most = min(signs.Most, p.links.Load(p.now.Mono, others).Most)
 	}
-	// A late jury's word holds back only recounts. Proofs that wait are sent again, but mail that waits expires.
+	// A late jury's word holds back only recounts, until it has long stalled. Proofs that wait are sent again, but mail that waits expires.
 	t.prover.JuryPace = p.links.Load(p.now.Mono, t.neighbouringJurors(p.now.Epoch)).Most
+	if word := t.prover.JuryPace; t.prover.KeptWaiting(p.now) && p.feed.Standing.ListAge(p.now.Time) > 2*params.Fresh {
+		signs.Most, signs.Few = max(signs.Most, word), max(signs.Few, word)
+	}
 }
 
 func (t *term) neighbouringJurors(epoch uint64) (jurors []roster.ID) {
