@@ -83,7 +83,7 @@ Among 190 real peers a node made 2.8 checks a second, of which 2.5 were first li
 
 | | gain | |
 |---|---|---|
-| Ed25519 batches with secret weights of 64 bits, as batches of votes have, and not 128 | About 11% of a batch of 128, by two profiles. The benchmark's noise was greater | kept |
+| Ed25519 batches with secret weights of 64 bits, as batches of votes have, and not 128 | About 11% of a batch of 128, by two profiles. The benchmark's noise was greater | removed in `d65a60ad`, to keep the usual margin |
 | Precomputed lines for the generator | 0.01 ms | not built |
 | The same for the summed key | 0.14 ms, if a jury's signers were the same each time. The lead would have to wait for them | not built |
 | A sum of keys for each committee | up to 0.3 ms for each head, by arithmetic | not built |
