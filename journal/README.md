@@ -62,7 +62,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [stacked-receipts](stacked-receipts.md) | a holder checks its receipts together, and `saved` comes later |
 | [late-heads](late-heads.md) | late heads make no more proposals; an epoch is compared in parts |
 | [heads in trouble](heads-in-trouble.md) | heads wait neither for the disk nor for the last ballot, and begin on one path |
-| [grafts](grafts.md) | a peer behind a liar is pushed to by a mate; the least that BLS can take |
+| [grafts](grafts.md) | a peer behind a liar is pushed to by a mate; what the slowest peers wait for; the least that BLS can take |
 | [turns](turns.md) | why members batched the same reports under load |
 | [slow-machines](slow-machines.md) | floods and overload on slow cores and thin lines: a window for every link, and ticks that stay short |
 | [junk-waits-apart](junk-waits-apart.md) | junk is told from mail by the median peer, and gets what is left of a line, a core and a disk |

@@ -16,6 +16,52 @@ The second row is the commit "Push updates to those who had to fetch one, and an
 
 **The price.** A root's member sends 47 copies of each update among 1,000 peers. It now does so for 30 s on end, at about 330 kB/s, and then rests. The mean is the same.
 
+## What the slowest peers wait for
+
+Time to flag waits for the 95th peer in a hundred. A scratch build logged how each peer got each update that flags something, in simulated `siege` among 240 with ticks of 150 ms.
+
+| it came | share | s after the first peer: median | 90% | 99% |
+|---|--:|--:|--:|--:|
+| from the proposer, in the root | 11% | 0.03 | 0.04 | 0.05 |
+| from the pusher | 64% | 0.09 | 0.16 | 0.19 |
+| from the mate that was last asked to push | 16% | 0.13 | 0.25 | 0.31 |
+| by a fetch, with no such mate | 4% | 0.31 | 0.60 | 1.06 |
+
+Fetches came in crowds. For about one update in four, 20 to 50 of the 160 honest peers fetched, and the 95th took up to 0.6 s, not 0.2.
+We had blamed changes of root, which explain two of those eleven. The liars push every update that has no buried item, and that one second copy ended the grafts behind them.
+
+**Now a graft ends at a second copy only if it has not been first for 9 s,** or if the peer's line is full. Each row is one run, in a build that asks two neighbours for an update.
+
+| | seed, `--rate` | s to the 95th peer: mean | worst tenth of updates, from | copies | flag p50 | p99 |
+|---|---|--:|--:|--:|--:|--:|
+| ends at once | 1, 2 | 0.250 | 0.41 | 1.15 | 0.92 | 1.63 |
+| after 8 s | 1, 2 | 0.209 | 0.27 | 1.21 | 0.89 | 1.68 |
+| never | 1, 2 | 0.207 | 0.27 | 1.34 | 0.89 | 1.64 |
+| at once, but three neighbours are asked | 1, 2 | 0.221 | 0.38 | 1.15 | | |
+| ends at once | 2, 4 | 0.220 | 0.30 | 1.14 | | |
+| after 9 s | 2, 4 | 0.197 | 0.26 | 1.20 | | |
+
+CPU and bytes did not move. **Nor did the p99 of time to flag:** the first update from a new root is still fetched by all whose new pusher lies.
+At a far higher rate nearly every update has a buried item, so the gain may be less; we have no such run.
+Asking three was not kept. It shortens only fetches (90% within 0.51 s, not 0.60), which are now rarer, and it was not tried on full lines.
+What is left is a tick for the pusher's hop, and one for the mate's.
+
+## Work in ticks in which nothing had changed
+
+These are seconds in the profile of `tallylab soak --seeds 12`, which took 69 before and 61 after. Each is one run on a crowded machine. A checksum of every frame, with its time, was the same.
+
+| change | function | before | after |
+|---|---|--:|--:|
+| Only neighbours that have offered something are looked at (b302a374) | `Fetcher.Tick` | 3.9 | 3.1 to 3.3 |
+| A head's votes are counted again only when one has come (6b853af3) | `box.count` | 1.2 | 0.2 |
+| A set keeps its count (fd3e7853) | `Set.Len` | 0.5 | 0 |
+| Heads that need nothing more are passed over (555a1d8a) | `Witness.attend` | 2.6 | 1.4 |
+
+Not kept: sifting a distrusted neighbour's offers only when it can be asked again. That saved 0.5 s, but changed jurors' frames. For updates and batches alone it changed none, and saved nothing.
+
+A real peer gains less than the soak does. Among 200 processes at `--rate 1`, an ordinary one took 1.70% of a core, of which `route`, `gossip`, `witness` and `feed` had 0.15, and `Set.Tick` 0.01.
+So these packages cannot bring an idle node from 1.05% to 0.6%. The cost is in frames and in BLS.
+
 ## The least that BLS can take
 
 An ordinary peer among 1,000, each second, by [the earlier timings](certificates-together.md) on a quiet core:
