@@ -108,8 +108,9 @@ func (p *Peer) graftOn(t *term, from roster.ID, u rules.Update) {
 
 // prune is for an update that had come already. One says little, since a liar can push some updates and keep others back. But a full line has no room for more.
 func (p *Peer) prune(from roster.ID, u rules.Update) {
+	full := p.links.LatelyFull(from) || p.now.Pressed && !p.now.Crowded
 	if t := p.term(u.Version); t != nil {
-		if s := t.stocks[u.Jury]; s.is(from) && (p.now.Mono > s.neededAt+params.Fresh || p.feed.Updates.Narrow) {
+		if s := t.stocks[u.Jury]; s.is(from) && (p.now.Mono > s.neededAt+params.Fresh || full) {
 			delete(t.stocks, u.Jury)
 			p.links.Send(from, grafting(u, endGraft))
 		}
