@@ -30,7 +30,7 @@ Time to flag waits for the 95th peer in a hundred. A scratch build logged how ea
 Fetches came in crowds. For about one update in four, 20 to 50 of the 160 honest peers fetched, and the 95th took up to 0.6 s, not 0.2.
 We had blamed changes of root, which explain two of those eleven. The liars push every update that has no buried item, and that one second copy ended the grafts behind them.
 
-**Now a graft ends at a second copy only if it has not been first for 9 s,** or if the peer's line is full. Each row is one run, in a build that asks two neighbours for an update.
+**Now a graft ends at a second copy only if it has not been first for 9 s,** or if lines have lately been full. Each row is one run, in a build that lacked that exception, and asked two neighbours for an update.
 
 | | seed, `--rate` | s to the 95th peer: mean | worst tenth of updates, from | copies | flag p50 | p99 |
 |---|---|--:|--:|--:|--:|--:|
@@ -38,13 +38,16 @@ We had blamed changes of root, which explain two of those eleven. The liars push
 | after 8 s | 1, 2 | 0.209 | 0.27 | 1.21 | 0.89 | 1.68 |
 | never | 1, 2 | 0.207 | 0.27 | 1.34 | 0.89 | 1.64 |
 | at once, but three neighbours are asked | 1, 2 | 0.221 | 0.38 | 1.15 | | |
-| ends at once | 2, 4 | 0.220 | 0.30 | 1.14 | | |
-| after 9 s | 2, 4 | 0.197 | 0.26 | 1.20 | | |
+| ends at once | 2, 4 | 0.220 | 0.30 | 1.14 | 1.04 | 2.68 |
+| after 9 s | 2, 4 | 0.197 | 0.26 | 1.20 | 1.02 | 2.47 |
 
-CPU and bytes did not move. **Nor did the p99 of time to flag:** the first update from a new root is still fetched by all whose new pusher lies.
+CPU and bytes did not move. **The p99 of time to flag shows no sure gain:** the first update from a new root is still fetched by all whose new pusher lies.
 At a far higher rate nearly every update has a buried item, so the gain may be less; we have no such run.
 Asking three was not kept. It shortens only fetches (90% within 0.51 s, not 0.60), which are now rarer, and it was not tried on full lines.
 What is left is a tick for the pusher's hop, and one for the mate's.
+
+**The first form failed** `TestTheSeedWithAFloodOnThinLines`, where a peer was stale for 6 s. It is the commit "Keep a graft until it has long been needless".
+It ended a graft at once only while most links were full at that moment. Now it is enough that the graft's link has lately been full, or that the peer is pressed and not short of CPU.
 
 ## Work in ticks in which nothing had changed
 
