@@ -1,11 +1,10 @@
 package peer
 
 // This file passes updates on. From a root committee they are pushed along every path, and liars cut branches off those trees.
-// A peer on such a branch hears of an update from a mate, and fetches it. It then has that mate push it the jury's next ones, until they have long come too late.
+// A peer on such a branch hears of an update from a mate, and fetches it. It then has that mate push it the jury's next ones, until one comes too late.
 
 import (
 	"slices"
-	"time"
 
 	"tallyfold.org/tallyfold/internal/core/feed"
 	"tallyfold.org/tallyfold/internal/core/gossip"
@@ -20,14 +19,6 @@ type graft struct {
 	peer roster.ID
 	jury int
 }
-
-// A stock is a neighbour whose graft this peer is. neededAt is when it was last the first to bring an update.
-type stock struct {
-	peer     roster.ID
-	neededAt time.Duration
-}
-
-func (s *stock) is(id roster.ID) bool { return s != nil && s.peer == id }
 
 // publish gives an update that this peer has made to the committee that it spreads from, and to the other proposers, who are waiting for it.
 func (p *Peer) publish(t *term, verified rules.VerifiedUpdate) {
@@ -98,19 +89,16 @@ func grafting(u rules.Update, what byte) wire.Message {
 // graftOn is for an update that had to be fetched. A peer has one stock for each jury, so however late it is, it is pushed one more copy at most.
 func (p *Peer) graftOn(t *term, from roster.ID, u rules.Update) {
 	if p.now.Wall.Sub(u.Time) < params.Fresh/2 && !p.feed.Standing.Gaps && !p.feed.Updates.Narrow {
-		if old := t.stocks[u.Jury]; old != nil {
-			p.links.Send(old.peer, grafting(u, endGraft))
-		}
-		t.stocks[u.Jury] = &stock{from, p.now.Mono}
+		p.prune(t.stocks[u.Jury], u)
+		t.stocks[u.Jury] = from
 		p.links.Send(from, grafting(u, beginGraft))
 	}
 }
 
-// prune is for an update that had come already. One says little, since a liar can push some updates and keep others back. But a full line has no room for more.
+// prune is for an update that had come already.
 func (p *Peer) prune(from roster.ID, u rules.Update) {
-	full := p.links.LatelyFull(from) || p.now.Pressed && !p.now.Crowded
 	if t := p.term(u.Version); t != nil {
-		if s := t.stocks[u.Jury]; s.is(from) && (p.now.Mono > s.neededAt+params.Fresh || full) {
+		if stock, has := t.stocks[u.Jury]; has && stock == from {
 			delete(t.stocks, u.Jury)
 			p.links.Send(from, grafting(u, endGraft))
 		}

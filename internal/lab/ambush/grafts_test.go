@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/gossip"
-	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -35,29 +34,6 @@ func TestPeersBehindLiarsSoonNeedNotFetch(t *testing.T) {
 	copies, asks := a.spreading(a.Watch(scene.Updates, scene.To(a.honest...)), a.honest...)
 	if !(copies < 1.3 && asks < 0.15) {
 		t.Errorf("a peer asks %.2f times for each update, and gets %.2f copies", asks, copies)
-	}
-}
-
-// The liars withhold updates, and then push them again.
-func TestAGraftEndsOnlyWhenItHasLongBeenNeedless(t *testing.T) {
-	a := newArena(t, 120, time.Minute)
-	grafts := 0
-	a.Watch(scene.Fetches, scene.OfTheList, scene.From(a.honest...)).Do(func(_, _ roster.ID, m wire.Message) {
-		if len(m.Body) == 3 && m.Body[1] == 0 { // It begins or ends one for the first jury.
-			grafts += 2*int(m.Body[2]) - 1
-		}
-	})
-	after := func(d time.Duration) int {
-		a.during(d, func() { a.deliver(a.item(evidence.Stamp), a.honest[:8]...) })
-		return grafts
-	}
-	a.Drop(scene.Proposals|scene.Heads, scene.From(a.liars...))
-	withheld := a.Drop(scene.Updates, scene.From(a.liars...))
-	needed := after(5 * time.Second)
-	withheld.Lift()
-	soon, later := after(params.Fresh/2), after(params.Fresh)
-	if needed == 0 || 2*soon < needed || 2*later > needed {
-		t.Errorf("of %d grafts, %d are left soon after, and %d later", needed, soon, later)
 	}
 }
 
