@@ -30,7 +30,7 @@ Time to flag waits for the 95th peer in a hundred. A scratch build logged how ea
 Fetches came in crowds. For about one update in four, 20 to 50 of the 160 honest peers fetched, and the 95th took up to 0.6 s, not 0.2.
 We had blamed changes of root, which explain two of those eleven. The liars push every update that has no buried item, and that one second copy ended the grafts behind them.
 
-**Now a graft ends at a second copy only if it has not been first for 9 s,** or if lines have lately been full. Each row is one run, in a build that lacked that exception, and asked two neighbours for an update.
+**We tried ending a graft at a second copy only if it has not been first for 9 s,** or if lines have lately been full. Each row is one run, in a build that lacked that exception, and asked two neighbours for an update.
 
 | | seed, `--rate` | s to the 95th peer: mean | worst tenth of updates, from | copies | flag p50 | p99 |
 |---|---|--:|--:|--:|--:|--:|
@@ -43,11 +43,14 @@ We had blamed changes of root, which explain two of those eleven. The liars push
 
 CPU and bytes did not move. **The p99 of time to flag shows no sure gain:** the first update from a new root is still fetched by all whose new pusher lies.
 At a far higher rate nearly every update has a buried item, so the gain may be less; we have no such run.
-Asking three was not kept. It shortens only fetches (90% within 0.51 s, not 0.60), which are now rarer, and it was not tried on full lines.
+Asking three was not kept. It shortens only fetches (90% within 0.51 s, not 0.60), which are few, and it was not tried on full lines.
 What is left is a tick for the pusher's hop, and one for the mate's.
 
 **The first form failed** `TestTheSeedWithAFloodOnThinLines`, where a peer was stale for 6 s. It is the commit "Keep a graft until it has long been needless".
-It ended a graft at once only while most links were full at that moment. Now it is enough that the graft's link has lately been full, or that the peer is pressed and not short of CPU.
+It ended a graft at once only while most links were full at that moment. In the second form it is enough that the graft's link has lately been full, or that the peer is pressed and not short of CPU.
+
+**The second form passed 13 overload scenes, but is not in the node.** Those scenes flip on small changes of timing, the rules for overload changed again after the last run, and the gain is about 30 ms.
+To have it back, with its test, revert "End a graft at the first second copy again". It should first be measured among 1,000.
 
 ## Work in ticks in which nothing had changed
 
