@@ -56,3 +56,51 @@ Among 150 on eight cores, in turn, a liar took 3.05% and 3.47% apart, and 2.54% 
 It now writes its requests by hand, gives liars their mail without HTTP, and ends its sleeps together every 5 ms, which can only add to the times that it reports.
 Among 150 it took 47% of a core in both runs before, and 36 to 44% in three after. That is within the noise, and no change was timed by itself.
 Signing stamps takes 0.27 cores among 1,000, and stays.
+
+## A second try
+
+We wanted the liars among 1,000 at 3 cores, from 6.0, and the lab at 1, from 1.6. **Both are missed: a liar costs a sixth less, and the lab 8% less.** These runs are not among 1,000.
+
+We had meant to keep the log off the disk, and to share certificates, stamps and the list. A profile among 400 ruled that out, and neither was built:
+
+| a hosted liar's time | % |
+|---|--:|
+| its honest core, as member, juror, prover and holder | 45 |
+| sockets and TLS | 19 |
+| taking frames apart, rewriting them, and forging | 15 |
+| the collector, the scheduler and growing stacks | 8 |
+| certificates and the list. It already checks no signature | 3 |
+| taking its mail | 3 |
+| writing its log | 1 |
+
+Honest peers receive what the core makes. A liar without one would send them fewer batches and proofs, and so lighten their load.
+
+| change | gain by itself | how it was measured |
+|---|---|---|
+| huge pages for a host's heap (`d8e4e835`) | 11% of a liar, for 5% more memory | two hosts in one network of 180, one with it: 2.21% and 2.49% of a core |
+| goroutines that keep their stacks, and huge pages for the lab (`05df3be2`) | nothing that we could see for a liar; 10% of the lab | the same: 2.33% and 2.29%. The lab took 43% and 47%, in turn |
+| one call for the mail of a host's liars, which waits up to 25 ms (`fd39199a`) | not measured apart | the calls were 3% of a host's profile, and 5% of the lab's |
+| crews of 15, not kept | 3%, within the noise | two hosts: 1.93% and 1.99% |
+
+For all together, two networks of 78 ran side by side on four cores each, from `385cf999`, and changed cores between runs. Each cell has before, and then after.
+The messages are those that one liar sent honest peers in a second.
+
+| | `siege` | `siege` | `siege` | `hostile` |
+|---|--:|--:|--:|--:|
+| a liar, % of a core | 1.97, 1.68 | 1.95, 1.60 | 1.83, 1.55 | 3.14, 2.92 |
+| the lab, % of a core | 29.9, 27.6 | 26.1, 23.9 | 28.4, 26.1 | 25.7, 22.8 |
+| a liar's ticks a second | 20.0, 19.9 | 19.6, 19.9 | 20.2, 20.0 | 13.7, 14.1 |
+| reports, retries, copies | 151.5, 151.3 | 153.4, 156.5 | 123.7, 119.4 | 171.1, 188.5 |
+| share | 14.5, 15.4 | 18.8, 19.0 | 16.9, 16.4 | 25.9, 24.7 |
+| batch | 4.4, 4.5 | 4.6, 4.8 | 4.2, 4.7 | 13.9, 15.0 |
+| seal, signature, receipt | 5.9, 6.4 | 6.8, 6.8 | 5.7, 6.2 | 24.9, 27.6 |
+| probe, missing | 18.9, 18.6 | 18.1, 19.4 | 18.5, 17.9 | 18.9, 21.7 |
+| proof, recount, offer, request | 6.9, 7.5 | 9.2, 8.7 | 6.7, 7.2 | 55.5, 52.3 |
+| proposal, vote, head, head_votes, update | 2.0, 3.7 | 3.4, 2.9 | 1.7, 1.4 | 59.2, 50.2 |
+| announce, fetch, summary, inventory, roll | 118.3, 123.0 | 125.4, 125.8 | 120.7, 120.6 | 94.8, 97.6 |
+| heartbeat | 95.3, 99.2 | 105.1, 105.5 | 97.1, 96.3 | 110.9, 114.0 |
+| kB of all kinds | 121, 123 | 117, 126 | 112, 116 | 190, 190 |
+| p99 time to flag, s | 1.1, 1.2 | 4.1, 1.8 | 1.5, 1.3 | 16.1, 12.9 |
+| violations | 0, 0 | 0, 0 | 0, 0 | 11, 1 |
+
+In `hostile` the cores were up to 98% busy, and some peers were still stale 10 s after the cut in halves had healed. We take that for [L130](bugs/full-machines-list-little.md), but did not trace it.
