@@ -1,6 +1,6 @@
 # Liars who hold a committee slow its tempo, and can keep a count low (A130)
 
-**Open,** but for peers that are a few milliseconds apart.
+**Open.**
 
 **How it showed.** The documents said that liars alone cannot take a peer's tempo over 2. We staged 24 idle peers, of which eight liars, all in one committee, send everything 2 s late.
 That committee's honest members went to a tempo of 4, and so were pressed. One campaign's counts took 6 and 9 s, where 20 s are allowed, so we wrote that it cost only time.
@@ -12,13 +12,13 @@ Among 1,000, liars hold about one committee in twenty. In the seed they were the
 - Pressed provers put their recounts off for half an epoch.
 - A voter holds its vote until the proposer's rank can have had its turn, which it reckons in round trips. At 2 s each, its vote came after an unpressed proposer's ballot had ended.
 
-**A part of a fix.** The median mate's link counts as at most four times slower than the median of all links. The seed then passes.
-But that multiplies distance: with 25 ms between honest peers, the tempo is 4 again.
+**What failed.** In `49c52152` the median mate's link counted as at most four times slower than the median of all links, and the seed passed.
+But that multiplies distance: with 25 ms between honest peers, the tempo was 4 again. On top of `723859ce` it also left 7.8% of the answers stale in `TestAFullMachineStaysCurrent`, where 5% are allowed.
 
-**What failed.** In `31dae80b` the links to mates counted as slow only as far as over three quarters of them were. That held at any distance, and passed the overload scenes.
+In `31dae80b` the links to mates counted as slow only as far as over three quarters of them were. That held at any distance, and passed the overload scenes.
 But liars are a quarter of most committees, and by echoing at once they could hide full lines. We have no such liar, so we set the mates' strain and round trip to zero, which is the most that they could do.
-Surges then left 27% and 50% of the answers stale, and through a restart 26% of the reports were saved, for 99%. That is worse than this bug, so we went back.
+Surges then left 27% and 50% of the answers stale, and through a restart 26% of the reports were saved, for 99%. That is worse than this bug, so we went back to the plain median.
 
 **Not tried.** Full lines strain every committee, and liars only those that they hold. So the other committees' words could bear out the tempo, as they do the pace.
 
-**Tests.** `TestLiarsWhoHoldACommitteeDoNotPressItsDistantMembers` (marked), `TestLiarsWhoHoldACommitteeDoNotPressItsMembers`, `TestLiarsWhoEchoLateKeepNoCountOfTheirCommitteeLow` and `TestTheSeedWithLateLiarsInHalfOfAJury`.
+**Tests.** `TestLiarsWhoHoldACommitteeDoNotPressItsMembers` (marked), `TestLiarsWhoEchoLateKeepNoCountOfTheirCommitteeLow` and `TestTheSeedWithLateLiarsInHalfOfAJury`. That seed now passes with no fix, as other changes have moved its timing.

@@ -15,10 +15,6 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// borneOut is how many times slower than the median link the median mate's can count as.
-// Liars who are most of a committee could otherwise press its members, and have its jurors vote after every ballot has ended.
-const borneOut = 4
-
 type pacing struct {
 	flow.Pacer
 	// The links to mates carry most, and so are the first to fill.
@@ -95,7 +91,6 @@ func (p *Peer) addRolesSigns(t *term, signs *flow.Signs) {
 	if c.mates = p.links.Load(p.now.Mono, router.Mates); !layout.Meshed() { // Mail then takes only some links.
 		links = len(router.Mates) + len(layout.Adjacent(t.seat.Committee())) + 1
 	}
-	c.mates.Strain, c.mates.RoundTrip = min(c.mates.Strain, borneOut*c.all.Strain), min(c.mates.RoundTrip, borneOut*p.survey.RoundTrip)
 	c.distance = min(cmp.Or(c.distance, 1)*1.002, cmp.Or(c.mates.Strain, 1))
 	if p.now.Pressed { // Lines that stay full would otherwise keep the longest queue that is borne.
 		signs.Strain = max(signs.Strain, 2*(c.mates.Strain-c.distance))

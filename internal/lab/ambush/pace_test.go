@@ -77,19 +77,10 @@ func lateHome(t *testing.T, distance time.Duration) (w *world, liars []roster.ID
 
 func TestLiarsWhoHoldACommitteeDoNotPressItsMembers(t *testing.T) {
 	t.Parallel()
-	wantNoMemberPressed(t, 0)
-}
-
-func TestLiarsWhoHoldACommitteeDoNotPressItsDistantMembers(t *testing.T) {
-	t.Parallel()
 	if knownbug.Open(t, "A130", `has a tempo of`) {
 		return
 	}
-	wantNoMemberPressed(t, 50*time.Millisecond, 150*time.Millisecond)
-}
-
-func wantNoMemberPressed(t *testing.T, distances ...time.Duration) {
-	for _, distance := range distances {
+	for _, distance := range []time.Duration{0, 50 * time.Millisecond, 150 * time.Millisecond} {
 		w, liars := lateHome(t, distance)
 		for _, id := range w.others(16, liars) {
 			if tempo := w.status(id).Tempo; tempo > params.PressedTempo {
