@@ -87,6 +87,7 @@ An ordinary peer took 3.2% of a core in calm, 4.1 in E, and 4.6 with three versi
 
 A second run, at `33003f47`, had one machine that was a third slower, and 67% busy in calm. The changes filled it until the mail ended. No item went unlisted, but 60 peers were stale, which broke `listed` 3,340 times.
 Its peers were too few to slow the others' pace or tempo. That stays open.
+A third, at `a1520154`, listed every item in time, but had 18 late counts, 156 stale peers, and a p99 of 13 s.
 
 **What it costs.** A holder may file ahead, lose every copy of a report, and then go. That report now has about 25 tries and not 40, and a liar on the holder's path can keep one member from trying.
 By arithmetic it then misses once in 7,000 at one hop, and once in 250 at two. It misses about once in 15 if only the home's tries count. Tallies ask both versions, and lose nothing.

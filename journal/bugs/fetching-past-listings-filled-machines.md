@@ -17,3 +17,5 @@ By our reading, all fetched at once, and nothing paced refusals or short pages: 
 Where there are over 32 members to ask, all queries now share one budget: 16 a second, over the square of the tempo, after a burst of 398 in calm. A stale node makes one a second.
 At the slowest tempo a fetch so takes three to seven minutes, and unlisted mail is in doubt meanwhile.
 `TestAPollThatAllRefuseGivesWayOnFullMachines` has 199 queries in a minute, where it had 4,776.
+
+One cut at `a1520154` then left no item unlisted, and had no such collapse. But idle nodes still rose from 1.7 to 4.4% near its end. We did not trace that.
