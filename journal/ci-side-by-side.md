@@ -40,3 +40,10 @@ Little is to be had in the lab. In a profile of seven simulations, the peers' ow
 | both | 15.6 | 44.0 | 2.3 |
 
 CI sets `GOGC=200`, as thirty processes run at once. Huge pages gain too little for a trick on the runtime.
+
+## A crash inside the race detector
+
+Twice a unit test died with `ThreadSanitizer: CHECK failed`, in `mail/scan` and in `node/remember`. We passed over the first.
+Go 1.26 gives all timers of a `synctest` bubble one race context, and two threads can run them at once (Go issue 78156).
+The quick packages that use bubbles now run on one thread under the detector, which goes by the order of events and not by their overlap.
+`internal/node`, `node/link` and `authority/service` also have tests by the wall clock, so they keep their threads, and could still meet it.
