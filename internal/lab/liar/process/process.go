@@ -18,9 +18,9 @@ import (
 const (
 	// stallEachTick makes a slow reader's sockets really fill: a node reads them only between ticks.
 	stallEachTick = 700 * time.Millisecond
-	// A neighbour keeps the connection that it has, for as long as that answers. So each
-	// of two programs with one key naps now and then, and loses links to the other.
-	twinNap, twinNapOneIn = 1500 * time.Millisecond, 40 // ticks
+	// A neighbour keeps the connection that it has, unless that is silent for 3 s after another has come. So each
+	// of two programs with one key naps for longer than that, at random times, and loses links to the other.
+	twinNap, leastAwake, mostAwake = 5 * time.Second, 3 * time.Second, 10 * time.Second
 )
 
 // Run runs the node in dir as a liar, until the context ends.
@@ -49,6 +49,7 @@ type rogue struct {
 	*liar.Liar
 	lair  *lair
 	diary diary
+	napAt time.Time
 }
 
 func (l *lair) newRogue(core *peer.Peer, cfg peer.Config) *rogue {
@@ -60,8 +61,11 @@ func (r *rogue) nap() (length time.Duration) {
 	if r.Does(trace.Slow) {
 		length += stallEachTick
 	}
-	if r.Does(trace.Twins) && rand.IntN(twinNapOneIn) == 0 {
-		length += twinNap
+	if r.Does(trace.Twins) && time.Now().After(r.napAt) {
+		if !r.napAt.IsZero() {
+			length += twinNap
+		}
+		r.napAt = time.Now().Add(length + leastAwake + rand.N(mostAwake-leastAwake))
 	}
 	return length
 }
