@@ -95,6 +95,15 @@ By arithmetic it then misses once in 7,000 at one hop, and once in 250 at two. I
 **What is left** is the second filing, which first listings in E need, and so does not give way to them; and the frames of two or three sets of links.
 To leave those reports unbatched would make every round's sums differ. To carry them on resting links would save about 20 frames of 280. We built neither.
 
+## A wave of `stale` at a change
+
+At `c8c6c1b0`, seed 3 of `TestSeedsWithRosterChangesKeepEveryPromise` broke `listed`. The item was on every list, but 18 peers doubted for half a second at one change, and 7 at the next, under an epoch later.
+We suspected the handover, recounts and the beat. The fault was in the verdict, and whether a seed meets it is a matter of timing.
+
+Firm heads stop when the fast clocks close a version. A closing head needs the slow clocks too, if liars do not vote, so the next firm head came after 4.9 s. A firm head lasts for 7 s, but a later bare one cut that to 4.5 s, and the new version makes one at once.
+Such a head does not show that the witnesses can do no better, so it now shortens nothing. Peers already denied for that long when no bare head came. With only this change, the seed passes at `c8c6c1b0`.
+Clocks that are the whole 4 s apart leave about a second for both ballots, so slow links can still bring a short doubt.
+
 ## Wrong turns
 
 - We cut the handover to a fifth, as the holder had already sent the report. But [a leaver has not](bugs/a-leavers-report-was-not-handed-over.md), and one report in 600 was lost. `dcb0ace8` and `829074fc` undo that.

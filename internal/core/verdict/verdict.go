@@ -158,6 +158,7 @@ func (e Evidence) restores(lostAt time.Duration) bool {
 
 // isFirm says whether the firm head still speaks for the witnesses. A later bare one shows that they can do no better.
 // But liars can leave votes out of that, so unless most have since become unsound, the next firm head is first given time to come.
+// A new version's first needs all the time there is: it follows a closing head, which waits for slow clocks as a bare one does not.
 func (e Evidence) isFirm() bool {
 	switch {
 	case e.Now.Mono > e.Firm.FreshUntil():
@@ -165,8 +166,12 @@ func (e Evidence) isFirm() bool {
 	case e.Newest == e.Firm:
 		return e.Now.Mono <= e.Firm.Came+params.Firm
 	}
+	wait := params.Silence
+	if e.Newest.Update().Version > e.Firm.Update().Version {
+		wait = params.Firm
+	}
 	unsound := func(h *Head) bool { return h.Update().Unsound.Count() >= h.Signers().Majority() }
-	return (unsound(e.Firm) || !unsound(e.Newest)) && e.Now.Mono <= e.Firm.Came+params.Silence
+	return (unsound(e.Firm) || !unsound(e.Newest)) && e.Now.Mono <= e.Firm.Came+wait
 }
 
 func (v Verdict) doubt(e Evidence) string {

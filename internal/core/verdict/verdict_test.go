@@ -23,8 +23,12 @@ var (
 
 // head returns one that was proposed, and came, so long after the start.
 func head(kind int, at time.Duration, sound, unsound []roster.ID) *verdict.Head {
-	p := network.Head(kind, start.Wall.Add(at))
-	u := rulestest.Must(network.VerifyUpdate(network.Signers(p), p.With(network.HeadVotes(p, sound, unsound))))
+	return headOf(network, kind, at, sound, unsound)
+}
+
+func headOf(n *rulestest.Network, kind int, at time.Duration, sound, unsound []roster.ID) *verdict.Head {
+	p := n.Head(kind, start.Wall.Add(at))
+	u := rulestest.Must(n.VerifyUpdate(n.Signers(p), p.With(n.HeadVotes(p, sound, unsound))))
 	return &verdict.Head{VerifiedUpdate: u, Made: at, Came: max(0, at)}
 }
 
@@ -67,7 +71,9 @@ func play(changes ...change) (v verdict.Verdict) {
 }
 
 func TestWhenAPeerMayDeny(t *testing.T) {
-	const s = second
+	const s, epoch = second, rulestest.Epoch
+	next := network.Next(6)
+	last, first := firm(epoch-2*s), has(headOf(next, rules.BareHead, epoch+s, ids[:4], nil))
 	for _, tc := range []struct {
 		name, doubt string
 		changes     []change
@@ -92,6 +98,9 @@ func TestWhenAPeerMayDeny(t *testing.T) {
 		{"only bare heads since", verdict.NoFirmHead, []change{vouched, firm(s), has(head(rules.BareHead, 6*s, ids[:4], nil))}},
 		{"most have restarted", verdict.NoFirmHead, []change{vouched, firm(s), has(head(rules.BareHead, 3*s, nil, ids[:4]))}},
 		{"a bare head of the same outage", "", []change{levelWithAll, has(head(rules.FirmHead, s, nil, ids)), has(head(rules.BareHead, 2*s, nil, ids[:4]))}},
+		{"a new version's bare head", "", []change{vouched, last, first, at(epoch + 5*s)}},
+		{"a new version with no firm head", verdict.NoFirmHead, []change{vouched, last, first, at(epoch + 5*s + 1)}},
+		{"a new version where most have restarted", verdict.NoFirmHead, []change{vouched, last, has(headOf(next, rules.BareHead, epoch+s, nil, ids[:4]))}},
 		{"a cut", verdict.WasCutOff, []change{vouched, firm(s), at(2 * s), cutOff, back}},
 		{"a cut, and their word", "", []change{vouched, firm(s), at(2 * s), cutOff, back, vouched, alone}},
 		{"a cut, and a new head", "", []change{vouched, firm(s), at(2 * s), cutOff, back, firm(3 * s)}},
