@@ -191,6 +191,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | L130 | [After a cut, fetching past listings filled the machines](bugs/fetching-past-listings-filled-machines.md) |
 | M88 | [Edited spam escapes more often than our targets allow](bugs/edited-spam-escapes-more-often.md) |
 | P22 | [A slow node stayed stale under a flood](bugs/a-slow-node-stayed-stale-under-a-flood.md) |
+| T130 | [Most peers can doubt for a moment after a roster change](bugs/all-doubt-after-a-roster-change.md) |
 
 | | No full fix is possible |
 |---|---|

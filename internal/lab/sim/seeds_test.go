@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
@@ -89,5 +90,18 @@ func TestTheSeedWithAWipedSlowDiskInAFlood(t *testing.T) {
 	}
 	t.Parallel()
 	h, err := RunSeed(t.Context(), 730281)
+	needNoViolation(t, h, err)
+}
+
+// Liars are late, clocks are wrong and some hardware is slow. A listing must last an epoch all the same.
+func TestTheSeedWithThreeRosterChangesInARow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the seed takes half a minute")
+	}
+	t.Parallel()
+	if knownbug.Open(t, "T130", `did not begin an unbroken epoch`) {
+		return
+	}
+	h, err := RunSeed(t.Context(), 8120105)
 	needNoViolation(t, h, err)
 }
