@@ -45,7 +45,10 @@ Most of those machines then become seven networks of 1,000, to ask the sixth clu
 **Twelfth cluster: five networks of 1,000 peers on 14 machines each, and the checker.** Recovery from overload, the second roster change and recounts after a cut have each had fixes since, all tried without distance or tunnels.
 Do `siege`, `rosters`, a cut site, `peak` and a loss of power now keep the promises on 112 cores? And does a short timing of a machine's cores say how full it will be?
 
-**Thirteenth cluster: 256 machines.** 10,000 peers have three juries, half as many listings again as 5,000, and first proofs of 31 reports. 32 cores carry a tenth of them, and the slice has no forgers outside it.
+**Thirteenth cluster: three networks of 1,000, and the checker.** In the twelfth, a cut site lost items: the pace stayed at its floor for a minute. No simulation shows that.
+Is it mended if recounts give way to late listings, if a late jury's word holds back only recounts, or by both?
+
+**Fourteenth cluster: 256 machines.** 10,000 peers have three juries, half as many listings again as 5,000, and first proofs of 31 reports. 32 cores carry a tenth of them, and the slice has no forgers outside it.
 Does `siege` keep every promise there, and what does each role cost? By the last run's load, 1,120 cores would be full, so we take the most that we can. Only if it holds: does `peak`?
 
 ## Every run
