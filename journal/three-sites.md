@@ -48,7 +48,9 @@ Do `siege`, `rosters`, a cut site, `peak` and a loss of power now keep the promi
 **Thirteenth cluster: three networks of 1,000, and the checker.** In the twelfth, a cut site lost items: the pace stayed at its floor for a minute. No simulation shows that.
 Is it mended if recounts give way to late listings, if a late jury's word holds back only recounts, or by both?
 
-**Fourteenth cluster: 256 machines.** 10,000 peers have three juries, half as many listings again as 5,000, and first proofs of 31 reports. 32 cores carry a tenth of them, and the slice has no forgers outside it.
+**Fourteenth cluster: two such networks.** Both changes together lost nothing, but on the quickest machines, and three rules have changed since. Does the finished node lose nothing in a cut, or in two roster changes?
+
+**Fifteenth cluster: 256 machines.** 10,000 peers have three juries, half as many listings again as 5,000, and first proofs of 31 reports. 32 cores carry a tenth of them, and the slice has no forgers outside it.
 Does `siege` keep every promise there, and what does each role cost? By the last run's load, 1,120 cores would be full, so we take the most that we can. Only if it holds: does `peak`?
 
 ## Every run
