@@ -118,3 +118,19 @@ Epochs last five minutes, but a run covers less than one minute of the first. `-
 
 The whole run's costs are from its history, between 10 and 29 s: the 40th percentile of honest peers for an ordinary one, and the 92nd for a juror.
 The slice has not been compared with real processes, nor with anything above 1,000 peers.
+
+## Protocol 3 at 400,000, with junk, failures and drawn claims
+
+Each run is one seed, with `--for 12s --homes 3`. Times and costs are written as above.
+
+| commit | workload | time to flag | from a proof | ordinary peer | juror | proposer |
+|---|---|--:|--:|--:|--:|--:|
+| `33003f47` | `siege` | 2.9, 3.1 (3) | 2.5, 3.4 (137) | 120, 2.6 | 1,063, 18.4 | 1,125, 20.7 |
+| `33003f47` | `siege`, claims, 80 jurors | 3.8, 4.1 (4) | 3.2, 18.1 (144) | 158, 3.4 | 1,838, 83 | 2,070, 92.8 |
+| `2224a601` | `failures` | 2.4, 3.7 (3) | 2.6, 3.7 (145) | 163, 3.2 | 1,284, 19 | 1,529, 25.7 |
+| `5c2b403c` | `junk`, 80 jurors | 25.3, 26.9 (3, 2 unlisted) | 15.4, 28.1 (140, 2 unlisted) | 214, 3.4 | 6,339, 43.8 | 10,749, 52.2 |
+
+- **Junk still misses 20 s.** A juror is sent 4.7 MB/s of proofs, and dropped 7,700 unverified. The proposer's line is nearly full. Requesting only what can be verified is the next thing to try. With 360 jurors the run passed 23 GiB in its first ten seconds, and we ended it.
+- **Drawn claims fill a juror's core,** as each draw costs ten batched signatures. So the slowest proofs wait.
+- **One count was out at the end of `failures`,** long before its deadline. With 80 jurors, one home and 40 s of overtime, none was.
+- Stand-ins take their draws from a stock of 32,768, which the slice's backend accepts for any key. Finding the holders whose true tickets are low would take a draw for every delivery.

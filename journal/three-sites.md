@@ -106,8 +106,21 @@ The checker prints only the first violations of each key, and those that we read
 | `873f100e` | 1,000 | `rosters` | 73 | 5.2 | 68.5 | 7,413 | 1,021 | 734 | 173 |
 | `873f100e` | 1,000 | `rosters`, 168 cores | 57 | 1.5 | 2.5 | 0 | 0 | 1 | 0 |
 | `873f100e` | 1,000 | one epoch of five minutes | 62 | 1.7 | 6.3 | 0 | 0 | 11 | 0 |
+| `a058c80f` | 1,000 | `rosters` | 69 | 1.7 | 8.6 | 0 | 0 | 1 | 0 |
+| `33003f47` | 1,000 | `siege` | 52 | 1.4 | 2.2 | 0 | 0 | 0 | 0 |
+| `33003f47` | 1,000 | `peak` | 58 | 1.5 | 3.7 | 0 | 0 | 0 | 0 |
+| `33003f47` | 1,000 | site cut, slow disk | 64 | 15.6 | 87.1 | 6,730 | 263 | 667 | 135 |
+| `33003f47` | 1,000 | 1 machine loses power, later 2 | 57 | 3.8 | 17.3 | 7 | 0 | 20 | 7 |
+| `33003f47` | 1,000 | `rosters` | 67 | 2.8 | 47.5 | 3,340 | 0 | 60 | 0 |
+| `859a9c62`¶ | 1,000 | site cut; recounts give way | 68 | 18.1 | 94.7 | 8,144 | 55 | 177 | 213 |
+| `859a9c62`¶ | 1,000 | site cut; a jury's word holds no mail | 70 | 72.1 | 103.1 | 12,496 | 0 | 661 | 5,648 |
+| `859a9c62`¶ | 1,000 | site cut; both | 66 | 5.0 | 18.4 | 0 | 543 | 667 | 0 |
+| `a1520154` | 1,000 | site cut | 66 | 7.3 | 19.1 | 189 | 1,468 | 130 | 0 |
+| `a1520154` | 1,000 | `rosters` | 70 | 1.8 | 13.0 | 0 | 18 | 156 | 0 |
+| `28df45c9` | 10,000 | `siege`, 1,936 cores | 68 | 4.9 | 10.3 | 0 | 4 | 233 | 0 |
 
 † With the change to sums, below. ‡ With `7b2794ac` and `3314e666`. § With `dcb0ace8` and `e6aa80c5`. The runs of `69377713` had one later fix to receipts, and those of `b2f76bb7` logged each ballot.
+¶ With the named changes, and a first bound on fetching missed listings. The run of `a058c80f` was of that commit before a rebase.
 
 The fourth cluster's run is not in the table. We stopped it after 820 s, as its disks were nearly full. It had broken `listed` and `stale`.
 Nor are two runs of `rosters` at `69377713`. In both nearly all peers were stale for over a minute, and we did not fetch all their histories.
@@ -151,6 +164,37 @@ That held them at 250 and kept the links up, but the machines were still full. `
 **The checker has a machine of its own,** which copies the histories, so the others can go first. It takes 10 to 17 s for 1,000 peers, and up to two minutes for 5,000. We did not make it quicker.
 "Empty disks" was a loss of power with the folders then deleted. 10,000 were not tried, as 5,000 had not met their target, and `peak` was not repeated at 5,000. These four clusters took 400 core-hours.
 Four of the 5,000 had gaps throughout. That fits a fault of the lab's liars, which `53608d6f` mended afterwards.
+
+## What the last five clusters showed
+
+**Roster changes no longer lose items.** Three runs had a p99 of 8.6, 47 and 13 s. In the worst, one machine stayed 98% busy for 80 s, and its 7% of the peers broke `listed` while the rest listed in 2 s.
+
+**A cut needed two changes, and each alone lost items.** With only recounts giving way, the pace stayed at 5 to 30 for most of a minute. With only mail freed, the jury stalled for 40 s.
+All peers then took 9% of a core outside their ticks, we think in asking each other for missed listings; `ed2d8b3d` gave that a budget. These are single runs, and the one with both changes had the quickest machines.
+From the thirteenth cluster on no disk was slowed, so those cuts are easier than the earlier ones, and the finished node has not met a slow disk here.
+
+**A loss of power lost seven items.** Each had four holders, one of them on a restarted machine that refused posts for 16 s. We did not play it again after the last fixes.
+
+### 10,000 peers
+
+We timed each machine's cores for 4 s, and left out the 13 slowest of 255. Among 70 machines that timing had foretold busyness only with a correlation of 0.5. Packets had 9,000 bytes, as a tunnel's one thread had been 81% busy at 1,500.
+
+We expected machines 57% busy, and were wrong: an ordinary peer took 7.9% of a core, against 5.2% at 5,000. It had 375 frames and 8 updates a second where it had had 285 and 4, and the cores were slower.
+Of 1,936 cores honest peers took 529, liars 126, the lab 49, and tunnels, the kernel and other tenants 618. The median peer kept a tempo of one and the full pace throughout.
+
+| machines, by how busy from 20 to 60 s | how many | taken by other tenants (%) | an ordinary peer's ticks a second | peers seen stale, in four looks |
+|---|--:|--:|--:|--:|
+| under 60% | 37 | 1 | 19.9 | 0 |
+| 60 to 70% | 77 | 6 | 19.6 | 4 |
+| 70 to 80% | 74 | 10 | 17.2 | 13 |
+| 80 to 85% | 34 | 18 | 11.3 | 32 |
+| over 85% | 20 | 27 | 5.9 | 308 |
+
+So staleness followed the machines. The four late counts did not: each stood at 31 for 42 holders, at up to 98% of the peers, and jurors dropped 47,500 recounts unverified.
+`siege` lists 221 items a second at this size, where the roster plans for 167. We guess that recounts, held to the planned rate, fell behind.
+
+Every first proof is over 2 KiB at this size, and so is offered first. In the slice, with 280 campaigns a second, a limit of 3 KiB took p99 from 3.6 s to 3.2, and the proposer's sending from 5.6 to 8.2 MB/s. We left it.
+The checker took five minutes and 18 GiB. Starting the cluster took 99 core-hours, and each run about 110. These five clusters took 465.
 
 ## What did not work
 
