@@ -125,8 +125,8 @@ Each run is one seed, with `--for 12s --homes 3`. Times and costs are written as
 
 | commit | workload | time to flag | from a proof | ordinary peer | juror | proposer |
 |---|---|--:|--:|--:|--:|--:|
-| `33003f47` | `siege` | 2.9, 3.1 (3) | 2.5, 3.4 (137) | 120, 2.6 | 1,063, 18.4 | 1,125, 20.7 |
-| `33003f47` | `siege`, claims, 80 jurors | 3.8, 4.1 (4) | 3.2, 18.1 (144) | 158, 3.4 | 1,838, 83 | 2,070, 92.8 |
+| `71273d88` | `siege` | 2.9, 3.1 (3) | 2.5, 3.4 (137) | 120, 2.6 | 1,063, 18.4 | 1,125, 20.7 |
+| `71273d88` | `siege`, claims, 80 jurors | 3.8, 4.1 (4) | 3.2, 18.1 (144) | 158, 3.4 | 1,838, 83 | 2,070, 92.8 |
 | `2224a601` | `failures` | 2.4, 3.7 (3) | 2.6, 3.7 (145) | 163, 3.2 | 1,284, 19 | 1,529, 25.7 |
 | `5c2b403c` | `junk`, 80 jurors | 25.3, 26.9 (3, 2 unlisted) | 15.4, 28.1 (140, 2 unlisted) | 214, 3.4 | 6,339, 43.8 | 10,749, 52.2 |
 

@@ -193,8 +193,11 @@ Of 1,936 cores honest peers took 529, liars 126, the lab 49, and tunnels, the ke
 So staleness followed the machines. The four late counts did not: each stood at 31 for 42 holders, at up to 98% of the peers, and jurors dropped 47,500 recounts unverified.
 `siege` lists 221 items a second at this size, where the roster plans for 167. We guess that recounts, held to the planned rate, fell behind.
 
+We played `peak` on the same machines before `siege` had been judged. The median one was up to 77% busy, and the tempo reached 1.5. At 50 s, 6,045 peers said that a jury was not at work.
+**That run has no verdict:** the checker had not finished it after 15 minutes of eight cores.
+
 Every first proof is over 2 KiB at this size, and so is offered first. In the slice, with 280 campaigns a second, a limit of 3 KiB took p99 from 3.6 s to 3.2, and the proposer's sending from 5.6 to 8.2 MB/s. We left it.
-The checker took five minutes and 18 GiB. Starting the cluster took 99 core-hours, and each run about 110. These five clusters took 465.
+Checking `siege` took five minutes and 18 GiB. Starting the cluster took 99 core-hours, and each run about 110. These five clusters took about 475.
 
 ## What did not work
 
