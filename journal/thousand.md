@@ -125,6 +125,39 @@ A fourteenth of the mail costs over half as much, which is why holding mail back
 
 What is left among 1,000, in cores: ordinary peers 15.5, jurors 4.7, liars 6.0 and the lab 1.6. Of a juror's 7% of a core, 2.7 go on checking proofs.
 
+## At the edge
+
+Each is one run of two epochs. "Waited" is how long the host kept the cores waiting. Only those of `f39bdefb` had the audit of promise 3.
+
+| commit | workload | nodes | seed | flag p50, p99 (s) | violations | busy (%) | waited (s) |
+|---|---|--:|--:|--:|---|--:|--:|
+| `93485799` | `siege` | 1,000 | 9501 | 3.2, 5.3 | none | 90 | 4 |
+| `d60583e2` | `hostile` | 600 | 9502 | 3.7, 8.8 | none | 79 | 0 |
+| `93485799` | `hostile` | 1,000 | 9504 | 31, 48 | 4,679 `listed`, 647 `stale` | 94 | 3 |
+| `93485799` | `--rate 50` | 360 | 9402 | 1.0, 4.4 | none | 72 | 1 |
+| `d60583e2` | `--rate 50` | 480 | 9505 | 2.6, 7.5 | none | 84 | 1 |
+| `d60583e2` | claims | 140 | 9503 | 1.1, 4.6 | none | 63 | 11 |
+| `5c2b403c` | `siege` | 1,000 | 9511 | 3.8, 6.4 | none | 88 | 27 |
+| `c8c6c1b0` | `siege` | 1,000 | 9511 | 1.7, 4.0 | none | 85 | 25 |
+| `5c2b403c` | `siege` | 1,000 | 9512 | 2.3, 7.6 | none | 85 | 12 |
+| `c8c6c1b0` | `siege` | 1,000 | 9512 | 2.9, 6.8 | 1 `stale` | 87 | 28 |
+| `5c2b403c` | `siege` | 1,000 | 9513 | 2.7, 10.3 | 6 `count` | 86 | 31 |
+| `c8c6c1b0` | `siege` | 1,000 | 9513 | 15, 35 | 197 `listed`, 1,519 `count`, 667 `stale` | 89 | 408 |
+| `28df45c9` | `churn` | 1,000 | 9521 | 2.9, 13.7 | 30 `stale` | 90 | 48 |
+| `36ce2830` | `hostile` | 600 | 9522 | 4.6, 12.7 | none | 80 | 5 |
+| `28df45c9` | `--rate 50` | 480 | 9523 | 2.2, 10.0 | none | 85 | 5 |
+| `36ce2830` | claims | 180 | 9524 | 1.8, 5.8 | none | 77 | 21 |
+| `28df45c9` | `siege` | 800 | 9525 | 1.0, 1.7 | none | 70 | 4 |
+| `36ce2830` | `--rate 50` | 600 | 9526 | 6.4, 28 | 890 `listed`, 2,096 `count`, 400 `stale` | 92 | 9 |
+| `f39bdefb` | `siege` | 1,000 | 9531 | 3.6, 14.8 | 14 `stale` | 89 | 18 |
+| `f39bdefb` | `siege` | 1,000 | 9532 | 1.6, 3.9 | none | 86 | 2 |
+| `f39bdefb` | `siege` | 1,000 | 9533 | 1.2, 2.2 | none | 84 | 1 |
+
+Cheaper liars gave the honest nodes about one core, and [quicker first listings](quick-listing.md) spent it. Among 800, p99 went from 3.3 s to 1.7.
+Among 1,000 the best runs got better, and the worst got worse, so we cannot claim a gain there. An honest node became no cheaper.
+In the runs of seeds 9512 and 9531 that broke `stale`, twice the usual jurors were at work. We did not trace why the jury widened; that is the next thing to try.
+The second runs of `churn`, `hostile` and `--rate 50` were all slower than the first, on other seeds and a busier host. We cannot rule out that the quicker ticks cost too much on a full machine.
+
 ## Where the time goes
 
 Hundredths of a per cent of a core, among 540 at `201b33e6`, by `contrib/bench/measure.py`. The machine was full.
