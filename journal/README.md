@@ -87,6 +87,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [lab-across-machines](lab-across-machines.md) | partitions and the audit with no machine in charge; what the lab cost |
 | [lab-second](lab-second.md) | judging a sample by its tickets, and the tests that were retired |
 | [long-soak-second](long-soak-second.md) | two soaks of 9,000 seeds: slow clocks, slow machines, wiped majorities, too few links, lost probes |
+| [long-soak-third](long-soak-third.md) | a shorter soak of the protocol with heads, each failure traced; and the fuzz targets |
 | [many-runs](many-runs.md) | what 200, 1,000 and 5,000 real processes and a third soak found |
 | [three-sites](three-sites.md) | this protocol on many machines, with loss of power, of disks and of a site |
 | [roster-change](roster-change.md) | what a roster change and a restart cost, filing mail ahead of a version, and handing over only the rest |
