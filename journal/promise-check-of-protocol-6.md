@@ -100,6 +100,8 @@ It missed a crash on a page of other committees' reports (`b6d2f9e3`), that liar
 | 35 | d60583e2 | `overload`, `held_back`, `narrow`, `reseed_twice` | 90105 | 39-59% | held | not read |
 | 36 | d60583e2 | outside check, four faults, on five cores | 90106 | not measured | **exit 1:** `available`, 14 of 1,190. See below | |
 | 37 | d60583e2, baf59d59 | the same, twice, to measure it; the second time with cheaper clients | 90106 | about 85%, and 65% | held | |
+| 38 | 11926265 | `claims` twice, on one core | 81930, 81931 | 98-99% | **exit 1:** `count`, 9 of 104 and 3 of 95 | P8 |
+| 39 | 11926265 | `overload`, `cunning`, `narrow`, `juries` | 90107 | 37-54% | held | not read |
 
 **Run 24 was the machine's fault.** Both of its failures come back when the cores are full, and neither does with room.
 On one core, `claims` has 42 of 115 and 33 of 97 counts late, and lists everything in time. The node of run 21 does worse there: 50 of 77 and 42 of 57 counts, and 24 and 33 listings. That is L130.
