@@ -121,3 +121,27 @@ A witness may vote for any number of heads, so no restart can make it vote twice
 
 **Hosted liars** attack as much under `hostile` as liars apart do. Among 48, in one run each, a liar sent 571 messages and 297 kB a second, against 542 and 309. Neither run had a violation.
 The p99 time to flag was 2.8 s against 6.2 s, on a machine that had other work. So the two are not shown to be equally hard on speed.
+
+## The last runs
+
+Runs 40 to 45 shared one machine: the promise checks had 26 cores together, and the outside checks six, in turn.
+
+| run | commit | check | seed | by the documents | by the brief, besides |
+|---|---|---|---|---|---|
+| 40 | 28df45c9 | **all 78 scenes** | 90201 | **held,** in 4.7 million cases; each of the 53 rules caught its planted lie. Exit 2 | P8, P11, P12, P16 |
+| 41 | 28df45c9 | **all 78 scenes** | 90202 | **held,** likewise. Exit 2 | the same |
+| 42 | 28df45c9 | **all 78 scenes** | 90203 | **exit 1:** `slow_anyhow` (`count`, 3 of 393). `slow_liars` **did not finish** | the same |
+| 43 | 28df45c9 | outside check, whole | 90211 | **exit 1:** `listed` 54 and `count` 109, of 1,752; `available` 730 of 2,730 | |
+| 44 | 28df45c9 | outside check, whole | 90212 | **held.** Exit 0 | |
+| 45 | 28df45c9 | outside check, whole | 90213 | **held.** Exit 0 | |
+| 46 | 5c2b403c | `slow_liars`, to explain run 42 | 90201 | **did not finish,** as in run 42 | |
+| 47 | 43df916e | 14 scenes of rosters, after the node's last change (f39bdefb). We stopped its first start in its first scene, as it held the other runs up | 90204 | **exit 1:** `dark_handover` (`majority`, 43 of 266: [A131](bugs/a-tally-names-the-version-before.md)). The other 13 held | P11; the rest not read |
+
+**No whole run has the node's last change,** which is four lines of `verdict`.
+
+**Runs 42 and 43.** For two minutes, simulations and fuzzers that were meant to take only idle time competed for every core, since that priority holds only within a scheduling group.
+All of run 43's broken cases lie in those minutes, and none in its other five. So does run 42's one item, whose full count reached the median node in 10 s, but not 95% of them at one instant.
+
+**`slow_liars` is open, and is not the machine's fault alone.** The scene gives a wiped member 30 s to say that it is ready. After the first roster change that took 5 to 11 s.
+After the second it took 15 to 30 s, and more than that in run 42, and in run 46, which had no such competition. The member answers lookups meanwhile, and no promise gives a time for this.
+It has a longer window to fetch by then, but we have not traced the cause, and it has no test of its own. The scene is unchanged.
