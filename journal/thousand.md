@@ -152,8 +152,11 @@ Each is one run of two epochs. "Waited" is how long the host kept the cores wait
 | `f39bdefb` | `siege` | 1,000 | 9531 | 3.6, 14.8 | 14 `stale` | 89 | 18 |
 | `f39bdefb` | `siege` | 1,000 | 9532 | 1.6, 3.9 | none | 86 | 2 |
 | `f39bdefb` | `siege` | 1,000 | 9533 | 1.2, 2.2 | none | 84 | 1 |
+| `f39bdefb` | `siege` | 800 | 9541 | 1.0, 2.6 | none | 74 | 33 |
+| `f39bdefb` | `siege` | 800 | 9542 | 0.9, 3.2 | none | 68 | 2 |
+| `f39bdefb` | `siege` | 800 | 9543 | 1.0, 2.2 | none | 68 | 2 |
 
-Cheaper liars gave the honest nodes about one core, and [quicker first listings](quick-listing.md) spent it. Among 800, p99 went from 3.3 s to 1.7.
+Cheaper liars gave the honest nodes about one core, and [quicker first listings](quick-listing.md) spent it. Among 800, p99 was 1.7 to 3.2 s, where one earlier run had 3.3.
 Among 1,000 the best runs got better, and the worst got worse, so we cannot claim a gain there. An honest node became no cheaper.
 In the runs of seeds 9512 and 9531 that broke `stale`, twice the usual jurors were at work. We did not trace why the jury widened; that is the next thing to try.
 The second runs of `churn`, `hostile` and `--rate 50` were all slower than the first, on other seeds and a busier host. We cannot rule out that the quicker ticks cost too much on a full machine.
