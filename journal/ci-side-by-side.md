@@ -47,3 +47,8 @@ Twice a unit test died with `ThreadSanitizer: CHECK failed`, in `mail/scan` and 
 Go 1.26 gives all timers of a `synctest` bubble one race context, and two threads can run them at once (Go issue 78156).
 The quick packages that use bubbles now run on one thread under the detector, which goes by the order of events and not by their overlap.
 `internal/node`, `node/link` and `authority/service` also have tests by the wall clock, so they keep their threads, and could still meet it.
+
+## A proof that was refused too soon
+
+At `cc5c7c65`, `TestExportedFilesAreVerifiedOffline` failed once. A wiped node had been current for under a second. It remembered a listing, but `explain` answered 410.
+By the code, a note can come before the walk has fetched its summaries; we did not reproduce that. The call now waits up to 2 s for a fetch to end. The test is unchanged.

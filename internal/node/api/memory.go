@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"time"
 
@@ -16,6 +17,7 @@ func (s *server) memory(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.awaitFetch(r.Context(), item)
 	own, now := s.node.Standing()
 	standing := answer.Standing(own, now)
 	var head rules.Update
@@ -39,4 +41,13 @@ func (s *server) memory(r *http.Request) (any, error) {
 			item, epoch, began.UTC().Format(time.RFC3339))}
 	}
 	return nil, denial{standing, refuse(http.StatusNotFound, "this node remembers no listing of %v", item)}
+}
+
+// awaitFetch gives a node that is fetching past listings a moment to finish. A note can come before the summaries that prove it.
+func (s *server) awaitFetch(ctx context.Context, item evidence.Item) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	for ctx.Err() == nil && s.local.Past.Lacks(item, time.Now()) {
+		time.Sleep(20 * time.Millisecond)
+	}
 }
