@@ -21,3 +21,22 @@ func TestAProofLeadsWithAFreshReport(t *testing.T) {
 		t.Errorf("the order is %+v", holders)
 	}
 }
+
+// Each of the first holders has the only stamp of some source, and that stamp is old.
+func TestAHolderWhoseOldStampIsNeededLeavesTheLeadToAnother(t *testing.T) {
+	for sources := 2; sources <= 4; sources++ {
+		holders := make([]member.Holder, 7)
+		for i := range holders {
+			if holders[i].ID = roster.ID(i); i < sources-1 {
+				holders[i].Others = []member.Holder{{ID: roster.ID(i), Source: uint8(1 + i), Old: true}}
+			}
+		}
+		found, given := leadWith(sources, holders), map[uint8]bool{}
+		for _, h := range holders[:sources] {
+			given[h.Source] = true
+		}
+		if !found || holders[0].Old || len(given) != sources {
+			t.Errorf("for %d sources the order is %+v", sources, holders)
+		}
+	}
+}

@@ -21,11 +21,25 @@ func (p *Prover) provable(item evidence.Item, countedIn uint64) (holders []membe
 // leadWith moves to the front the first holders that can give stamps of so many sources, one each, and says whether there are that many.
 // The rest keep their order. So whatever a proof prefers, it has its sources however short it is cut.
 // The very first is one whose report is fresh, as a proof must have one.
+//
+// That holder gives none of its older stamps, which may be the only ones of a source. So the next fresh holder is tried then.
+// Enough sources take no more than so many holders, so one further try is the last that can help.
 func leadWith(sources int, holders []member.Holder) bool {
-	fresh := slices.IndexFunc(holders, func(h member.Holder) bool { return !h.Old })
-	if fresh < 0 {
-		return false
+	for i, tries := 0, 0; i < len(holders) && tries <= sources; i++ {
+		if holders[i].Old {
+			continue
+		}
+		if order := slices.Clone(holders); leadBy(i, sources, order) {
+			copy(holders, order)
+			return true
+		}
+		tries++
 	}
+	return false
+}
+
+// leadBy is leadWith for one choice of the fresh holder.
+func leadBy(fresh, sources int, holders []member.Holder) bool {
 	promote(holders[:fresh+1])
 	holders[0].Others = slices.DeleteFunc(slices.Clone(holders[0].Others), isOld)
 	m := matching{holders: holders}
