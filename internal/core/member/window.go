@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -25,6 +26,11 @@ func (m *Member) StoredSince(epoch uint64, from int) (reports []evidence.Report,
 		slots = append(slots, x.at(uint64(next+1)))
 	}
 	return m.recall(epoch, slots...).reports, next
+}
+
+// StoredOf counts the holders of an item whose reports are dated in an epoch, as far as a listing needs.
+func (m *Member) StoredOf(item evidence.Item, epoch uint64) int {
+	return m.indexes[epoch].holders(store.Key(item), m.seat.Sizes().Need)
 }
 
 // withWindow adds the window's holders to some that are in order.

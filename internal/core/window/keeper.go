@@ -21,6 +21,7 @@ type Member interface {
 	StoredEpochs() []uint64
 	// StoredSince returns some of an epoch's reports, from a place in their order. They may be false.
 	StoredSince(epoch uint64, from int) (reports []evidence.Report, next int)
+	StoredOf(item evidence.Item, epoch uint64) (holders int)
 }
 
 // Holder has the peer's own reports.
@@ -193,8 +194,12 @@ func (k *Keeper) signerOf(r evidence.Report) uint64 {
 // Only such an item is proved, and only while that epoch is open, or each would be proved again all through the window.
 func (k *Keeper) noteGrowth(now role.Moment, item evidence.Item, epoch uint64) {
 	records, newest := k.store.survey(item)
-	if k.Refused > 0 && records > 0 && newest < epoch {
-		records = k.seat.Sizes().Need // The member may have any number more.
+	if k.Refused > 0 && records > 0 { // The member has those that had no room. To count some twice only has the prover look.
+		for _, dated := range k.member.StoredEpochs() {
+			if more := k.member.StoredOf(item, dated); more > 0 {
+				records, newest = records+more, max(newest, dated)
+			}
+		}
 	}
 	if newest = max(newest, epoch); records >= k.seat.Sizes().Need && now.Open(newest+rules.Hold-1) {
 		k.out.Grown = append(k.out.Grown, role.Growth{Item: item, Epoch: newest})

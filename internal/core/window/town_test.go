@@ -43,6 +43,15 @@ type stored map[uint64][]evidence.Report
 
 func (s stored) StoredEpochs() []uint64 { return slices.Sorted(maps.Keys(s)) }
 
+func (s stored) StoredOf(item evidence.Item, epoch uint64) (holders int) {
+	for _, r := range s[epoch] {
+		if r.Item == item {
+			holders++
+		}
+	}
+	return holders
+}
+
 func (s stored) StoredSince(epoch uint64, from int) ([]evidence.Report, int) {
 	next := min(len(s[epoch]), from+rules.MaxBatchReports)
 	return s[epoch][from:next], next
