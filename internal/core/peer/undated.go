@@ -132,7 +132,7 @@ func (p *Peer) dateClaims() {
 			u.closed.Push(c)
 		}
 	}
-	for u.closed.Len() > 0 && p.aged(*u.closed.Front(), keptEpochs) {
+	for u.closed.Len() > 0 && p.aged(*u.closed.Front(), keptEpochs+time.Duration(p.reach()-1)) {
 		delete(u.has, u.closed.Pop().holding)
 	}
 	room := p.now.Budget(params.TickReports) / 8
@@ -173,6 +173,21 @@ func (p *Peer) doubt(item evidence.Item, date time.Time) {
 	}
 }
 
+// inWindow says whether a report of a past epoch still counts.
+func (p *Peer) inWindow(epoch uint64) bool {
+	return 0 < epoch && epoch < p.now.Epoch && epoch+p.reach() >= p.now.Epoch
+}
+
+// firstUnsigned returns the first epoch whose file has an unsigned claim that may still count, or else some later one.
+func (p *Peer) firstUnsigned(later uint64) uint64 {
+	for epoch := range p.undated.files {
+		if epoch+p.reach() > p.calendar.oldest {
+			later = min(later, epoch)
+		}
+	}
+	return later
+}
+
 // aged says that a claim's epoch, and so many after it, seem to be over.
 func (p *Peer) aged(c undatedClaim, epochs time.Duration) bool {
 	return p.now.Mono > c.mono+(1+epochs)*p.cfg.Genesis.Epoch
@@ -195,7 +210,7 @@ func (p *Peer) dateOf(c undatedClaim) time.Time {
 // sign dates a claim, and gives it to the reporter. It returns false if that must be tried again.
 func (p *Peer) sign(c undatedClaim) bool {
 	date := p.dateOf(c)
-	if epoch := p.cfg.Genesis.EpochAt(date); p.keeps(epoch) {
+	if epoch := p.cfg.Genesis.EpochAt(date); p.keeps(epoch) || p.inWindow(epoch) && epoch >= p.calendar.firstFile {
 		t, report := p.open(p.rosters.At(epoch).Version), evidence.Report{Item: c.item, Holder: p.self}
 		if t.seated() && t.rules.CheckAccepted(report) == nil && !t.reporter.Has(c.item, epoch) {
 			if report.Evidence = t.rules.NewClaim(t.seat.Key, c.item, p.self, date); !t.reporter.TakeOwn(report) {
