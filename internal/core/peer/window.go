@@ -51,7 +51,7 @@ func (p *Peer) tickKeeper(t *term) {
 // renew files a late report under today's date, unless that is of no use. It returns false if that must be tried again.
 func (p *Peer) renew(late evidence.Report) bool {
 	to := p.inForce()
-	if !to.seated() || !to.rules.Renews(to.rules.EpochOf(late.Original()), p.now.Epoch) || p.feed.List.Covered(late.Item, to.rules.EpochOf(late)) > 0 {
+	if !to.seated() || !to.rules.Renews(to.rules.EpochOf(late.Original()), p.now.Epoch) {
 		return true
 	}
 	return p.file(to, late.Renew(p.cfg.Network, to.seat.Key, p.now.Wall), false)
