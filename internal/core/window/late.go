@@ -32,13 +32,16 @@ func (k *Keeper) FirstUnread(now role.Moment) (epoch uint64, found bool) {
 }
 
 // takeLate keeps the peer's own reports whose epochs have closed without a receipt, or with no jury at work.
-// Their committees take them, however long a cut lasts. Each is renewed as often as that happens, but no more are than a node takes mail.
+// Their committees take them, however long a cut lasts. Each is renewed as often as that happens, but only while the peer
+// is connected, and no more in an epoch than a node takes mail. The others wait in their files.
 func (k *Keeper) takeLate(now role.Moment) {
 	if now.Epoch > k.store.oldest+2*keptEpochs { // No update bears the clock out, and by a fast one no report is worth renewing.
 		return
 	}
 	room := now.Budget(params.TickReports) / 8
-	renews := float64(k.holder.Held(now.Epoch)) < params.MailPerSecond*k.seat.EpochLength().Seconds()
+	if !now.Connected || float64(k.holder.Held(now.Epoch)) >= params.MailPerSecond*k.seat.EpochLength().Seconds() {
+		return
+	}
 	for epoch := range k.holder.Epochs {
 		if !k.closed(now, epoch) {
 			break
@@ -49,7 +52,7 @@ func (k *Keeper) takeLate(now role.Moment) {
 				continue
 			}
 			if r, intact := k.holder.Own(epoch, read.next); intact {
-				if renews && !k.Renew(r) {
+				if !k.Renew(r) {
 					break
 				}
 				late = append(late, r)
