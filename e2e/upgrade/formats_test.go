@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -39,7 +40,6 @@ type golden struct {
 
 var goldenFiles = []golden{
 	// These marks are in the file's name, or in what is hashed and signed.
-	{"log 3", peers[0], "data/*.v3.log", rewriteLog},
 	{"genesis 1", peers[0], "genesis.json", func(n *network, dir, _ string) error {
 		return home.WriteGenesis(dir, n.genesis())
 	}},
@@ -55,6 +55,7 @@ var goldenFiles = []golden{
 	}},
 
 	// These are in formats.json.
+	{"log 4", peers[0], "data/*.v3.log", rewriteLog}, // It writes the records of 3 as that did.
 	{"keys 1", peers[0], "keys/*.key", func(n *network, dir, path string) error {
 		keys, err := home.ReadKeys(dir)
 		n.must(errors.Join(err, os.Remove(path)))
@@ -111,7 +112,7 @@ func rewriteJSON[T any](n *network, _, path string) error {
 	return errors.Join(err, os.WriteFile(path, text, 0o600))
 }
 
-// rewriteLog empties the file and appends its records again. Its name stays, as the records depend on that.
+// rewriteLog empties the file and appends its records again. Its epoch and marker stay, as the records depend on those.
 func rewriteLog(n *network, _, path string) error {
 	from, to, name := n.TempDir(), n.TempDir(), filepath.Base(path)
 	n.must(errors.Join(os.Rename(path, filepath.Join(from, name)), os.WriteFile(filepath.Join(to, name), nil, 0o600)))
@@ -130,13 +131,17 @@ func rewriteLog(n *network, _, path string) error {
 		_, err = fresh.Append(epoch, m.Encode())
 		n.must(err)
 	})
-	return errors.Join(fresh.Sync(), fresh.Close(), os.Rename(filepath.Join(to, name), path))
+	return errors.Join(fresh.Sync(), fresh.Close(), os.Rename(filepath.Join(to, strings.Replace(name, ".v3.", ".v4.", 1)), path))
 }
 
 func TestEachFormatIsWrittenAsItsGoldenFileHasIt(t *testing.T) {
+	eachRelease(t, eachFormatIsWrittenAsItsGoldenFileHasIt)
+}
+
+func eachFormatIsWrittenAsItsGoldenFileHasIt(t *testing.T, release string) {
 	for _, g := range goldenFiles {
 		t.Run(g.mark, func(t *testing.T) {
-			n, _ := unpack(t)
+			n, _ := unpack(t, release)
 			paths, err := filepath.Glob(filepath.Join(n.dir(g.of), g.pattern))
 			if len(paths) == 0 {
 				t.Fatalf("no golden file is %s (%v)", g.pattern, err)
@@ -162,7 +167,11 @@ func TestEachMarkHasAGoldenFile(t *testing.T) {
 }
 
 func TestAFolderIsMarkedAndALaterFormatIsRefused(t *testing.T) {
-	n, _ := unpack(t)
+	eachRelease(t, aFolderIsMarkedAndALaterFormatIsRefused)
+}
+
+func aFolderIsMarkedAndALaterFormatIsRefused(t *testing.T, release string) {
+	n, _ := unpack(t, release)
 	for m, command := range map[machine][]string{peers[0]: {"run"}, follower: {"run"}, authorities[0]: {"authority", "run"}} {
 		path, marks := filepath.Join(n.dir(m), "formats.json"), map[string]int{}
 		n.start(m, command...)
@@ -173,10 +182,17 @@ func TestAFolderIsMarkedAndALaterFormatIsRefused(t *testing.T) {
 		n.stop(m)
 		for text, want := range map[string]string{`{"keys": 2}`: "a newer tallyfold has written the keys", `{"ke`: "remove that file"} {
 			n.must(os.WriteFile(path, []byte(text), 0o600))
-			refusal, err := exec.CommandContext(t.Context(), n.program, append(command, "--dir", n.dir(m))...).CombinedOutput()
-			if err == nil || !strings.Contains(string(refusal), want) {
-				t.Errorf("%s, marked %s: %v: %s", m.name, text, err, refusal)
-			}
+			n.expectRefusal(m, want, command...)
 		}
+	}
+}
+
+func (n *network) expectRefusal(m machine, want string, command ...string) {
+	n.Helper()
+	ctx, cancel := context.WithTimeout(n.Context(), patience)
+	defer cancel()
+	refusal, err := exec.CommandContext(ctx, n.program, append(command, "--dir", n.dir(m))...).CombinedOutput()
+	if err == nil || !strings.Contains(string(refusal), want) {
+		n.Errorf("%s does not say %q: %v: %s", m.name, want, err, refusal)
 	}
 }

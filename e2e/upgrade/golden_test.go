@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"archive/zip"
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,7 +10,9 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -19,12 +22,13 @@ import (
 	"tallyfold.org/tallyfold/internal/node"
 	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/node/mark"
 	"tallyfold.org/tallyfold/internal/node/remember"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // unpack returns a copy of the golden network, with nothing running.
-func unpack(t *testing.T) (n *network, said answers) {
+func unpack(t *testing.T, release string) (n *network, said answers) {
 	n = newNetwork(t)
 	n.useTodaysProgram()
 	archive, err := zip.OpenReader(filepath.Join("testdata", release+".zip"))
@@ -37,8 +41,20 @@ func unpack(t *testing.T) (n *network, said answers) {
 		}
 	}
 	n.must(json.Unmarshal(n.read(filepath.Join(n.root, answersFile)), &said))
+	for _, m := range peers {
+		n.passForOriginal(m)
+	}
 	n.openGateway()
 	return n, said
+}
+
+// passForOriginal has a folder's mark, if it has one, name the file that it now is. An upgrade copies no folder.
+func (n *network) passForOriginal(m machine) {
+	path := filepath.Join(n.dir(m), mark.FileName)
+	if info, err := os.Stat(path); err == nil {
+		now := fmt.Appendf(nil, `"inode":%d,"changed_by":%q`, info.Sys().(*syscall.Stat_t).Ino, time.Now().Add(patience).Format(time.RFC3339))
+		n.must(os.WriteFile(path, regexp.MustCompile(`"inode":\d+,"changed_by":"[^"]+"`).ReplaceAll(bytes.TrimSpace(n.read(path)), now), disk.Secret))
+	}
 }
 
 func (n *network) read(path string) []byte {
@@ -66,7 +82,11 @@ func (n *network) resume(from time.Time, all ...machine) {
 }
 
 func TestANetworkHasAllThatItSaved(t *testing.T) {
-	n, said := unpack(t)
+	eachRelease(t, aNetworkHasAllThatItSaved)
+}
+
+func aNetworkHasAllThatItSaved(t *testing.T, release string) {
+	n, said := unpack(t, release)
 	// Its reports are then only with the members that gave receipts for them.
 	const wiped = 4
 	n.must(os.RemoveAll(home.DataDir(n.dir(peers[wiped]))))
@@ -105,7 +125,11 @@ func TestANetworkHasAllThatItSaved(t *testing.T) {
 
 // With nobody to fetch them from, the listings must come from the node's own log.
 func TestANodeAloneHasItsListings(t *testing.T) {
-	n, said := unpack(t)
+	eachRelease(t, aNodeAloneHasItsListings)
+}
+
+func aNodeAloneHasItsListings(t *testing.T, release string) {
+	n, said := unpack(t, release)
 	for _, m := range relays {
 		n.resume(said.Killed, m)
 		n.within(patience, func() error {
@@ -118,7 +142,11 @@ func TestANodeAloneHasItsListings(t *testing.T) {
 
 // The API dates these by the real clock, so they are read from the folder, once today's node has run in it.
 func TestARelayKeepsItsSendersAndPastListings(t *testing.T) {
-	n, said := unpack(t)
+	eachRelease(t, aRelayKeepsItsSendersAndPastListings)
+}
+
+func aRelayKeepsItsSendersAndPastListings(t *testing.T, release string) {
+	n, said := unpack(t, release)
 	for _, m := range relays {
 		n.resume(said.Killed, m)
 		n.stop(m)
@@ -152,7 +180,11 @@ func (n *network) item(m message) evidence.Item {
 }
 
 func TestAnAuthorityKeepsItsVotes(t *testing.T) {
-	n, _ := unpack(t)
+	eachRelease(t, anAuthorityKeepsItsVotes)
+}
+
+func anAuthorityKeepsItsVotes(t *testing.T, release string) {
+	n, _ := unpack(t, release)
 	m, path := authorities[0], filepath.Join(n.dir(authorities[0]), "votes.json")
 	var before, after struct {
 		Version uint64

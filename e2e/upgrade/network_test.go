@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/http"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"regexp"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -27,13 +29,22 @@ import (
 )
 
 const (
-	// release is the commit whose folders must open.
-	release = "958722a"
+	// unmarked is the release that reads no formats.json.
+	unmarked = "958722a"
 	// threshold is how many holders a listing takes.
 	threshold = 4
 	// patience is only ever used up by a test that fails.
 	patience = time.Minute
 )
+
+// releases are the commits whose folders must open, each with what its init needs for one gateway to be trusted.
+var releases = map[string][]string{unmarked: nil, "32c8f12": {"--trust", "one-source"}}
+
+func eachRelease(t *testing.T, test func(t *testing.T, release string)) {
+	for _, release := range slices.Sorted(maps.Keys(releases)) {
+		t.Run(release, func(t *testing.T) { test(t, release) })
+	}
+}
 
 // A machine has a fixed address, since the golden rosters name it. The lab keeps out of 127.253.0.0/16.
 type machine struct {
@@ -180,11 +191,12 @@ func (n *network) stop(all ...machine) {
 	}
 }
 
-// found starts the authorities, the founders and the follower, with an operator's commands.
-func (n *network) found(epoch time.Duration) {
+// found starts the authorities, the founders and the follower, with the commands of a release.
+func (n *network) found(release string, epoch time.Duration) {
+	n.build(release)
 	public := filepath.Join(n.TempDir(), "network")
 	n.on(source, "keygen", "--role", "source")
-	args := []string{"init", "--out", public, "--epoch", epoch.String(), "--schemes", "stamp,claim", n.card(source)}
+	args := append([]string{"init", "--out", public, "--epoch", epoch.String(), "--schemes", "stamp,claim", n.card(source)}, releases[release]...)
 	for _, m := range authorities {
 		n.on(m, "keygen", "--role", "authority", "--address", m.address(), "--listen", m.address())
 		n.closeGaps(m)

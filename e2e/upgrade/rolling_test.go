@@ -19,9 +19,12 @@ const (
 
 // The two programs have no link with each other, so the network is split until the last node has been upgraded.
 func TestARunningNetworkIsUpgradedNodeByNode(t *testing.T) {
+	eachRelease(t, aRunningNetworkIsUpgradedNodeByNode)
+}
+
+func aRunningNetworkIsUpgradedNodeByNode(t *testing.T, release string) {
 	n, serving := newNetwork(t), append(slices.Clone(founders), follower)
-	n.build(release)
-	n.found(30 * time.Second)
+	n.found(release, 30*time.Second)
 	campaign, rare := message{"a campaign", "stamp"}, message{"rare", "stamp"}
 	n.deliver(rare, client.WaitSaved, 0, 1, 2)
 	epoch := n.deliver(campaign, client.WaitSaved, 0)
@@ -51,6 +54,7 @@ func TestARunningNetworkIsUpgradedNodeByNode(t *testing.T) {
 		})
 	}
 
+	released := n.program
 	n.useTodaysProgram()
 	for i, m := range serving {
 		time.Sleep(upgradeEvery)
@@ -72,6 +76,17 @@ func TestARunningNetworkIsUpgradedNodeByNode(t *testing.T) {
 	}
 	vote(authorities[2])
 	n.must(same("the size that was voted for", n.awaitVersion(2, serving...).Sizes.PlannedMail, 99))
+
+	// The release would skip the records that it does not know, and the first one all that a crash leaves in the ring.
+	n.stop(serving...)
+	n.stop(authorities...)
+	n.program = released
+	for _, m := range serving {
+		n.expectRefusal(m, "a newer tallyfold", "run")
+	}
+	if release != unmarked {
+		n.expectRefusal(authorities[0], "a newer tallyfold", "authority", "run")
+	}
 }
 
 // queue tries to deliver a message until the peer has accepted it, as a mail server would.

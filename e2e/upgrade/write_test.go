@@ -52,8 +52,7 @@ func TestWriteGoldenFolders(t *testing.T) {
 		t.Skip("it is run once for each release, with -write")
 	}
 	n := newNetwork(t)
-	n.build(*write)
-	n.found(40 * time.Second)
+	n.found(*write, 40*time.Second)
 	for _, m := range lapsed {
 		n.deliver(m, client.WaitSaved, 0, 1, 2, 3)
 		n.awaitListed(m, relays...)

@@ -13,15 +13,15 @@ import (
 
 const formatsFile = "formats.json"
 
-// Formats returns the version in which this program stores each kind of file that has no mark of its own, as
-// the log, rosters and genesis have. A folder that lacks formats.json has version 1 of each.
+// Formats returns the version in which this program stores each kind of file, but for rosters and genesis, which have
+// marks of their own. A folder that lacks formats.json has the first released version of each.
 //
 // Each version is tied to a golden file in e2e/upgrade. A format's next version must take new file
 // names, so that a migration which was killed can tell what is left to do. See journal/stored-formats.md.
 func Formats() map[string]int {
 	return map[string]int{
 		"keys": 1, "settings": 1, "contacts": 1,
-		"allow list": 1, "senders": 1, "past listings": 1, // a node's
+		"log": 4, "allow list": 1, "senders": 1, "past listings": 1, // a node's
 		"votes": 1, "motions": 1, "pledges": 1, "records": 1, "attendance": 1, // an authority's
 	}
 }
@@ -44,8 +44,11 @@ func ClaimFormats(dir string) error {
 		}
 	}
 	if !maps.Equal(marked, known) {
-		text, _ := json.Marshal(known)                        // Strings and numbers always encode.
-		_ = disk.Write(path, append(text, '\n'), disk.Public) // A full disk must not stop a start.
+		text, _ := json.Marshal(known) // Strings and numbers always encode.
+		// A full disk stops only an upgrade: the old marks would let the last release misread what this one writes.
+		if err := disk.Write(path, append(text, '\n'), disk.Public); err != nil && marked != nil {
+			return fmt.Errorf("%w; free some space, so that the folder can be upgraded", err)
+		}
 	}
 	return nil
 }

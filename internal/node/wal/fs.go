@@ -18,7 +18,9 @@ type FS interface {
 	Open(name string) (File, error)
 	// Remove deletes a file.
 	Remove(name string) error
-	// SyncDir makes creations and removals durable. Until then a crash may
+	// Rename gives a file a name that is free.
+	Rename(from, to string) error
+	// SyncDir makes creations, new names and removals durable. Until then a crash may
 	// undo them, even if the file's contents were synced.
 	SyncDir() error
 	// RingBytes returns the size of the ring, in whole pages. With 0 there is none, and each Sync syncs the files.
@@ -84,6 +86,10 @@ func (d osFS) Open(name string) (File, error) {
 func (osFS) RingBytes() int { return 1 << 20 }
 
 func (d osFS) Remove(name string) error { return os.Remove(filepath.Join(string(d), name)) }
+
+func (d osFS) Rename(from, to string) error {
+	return os.Rename(filepath.Join(string(d), from), filepath.Join(string(d), to))
+}
 
 func (d osFS) SyncDir() error {
 	f, err := open(string(d), os.O_RDONLY)

@@ -51,9 +51,7 @@ func (s *segment) replay(visit func(uint64, int64, []byte)) (damaged bool, err e
 	if err := s.file.Evict(); err != nil {
 		return false, err
 	}
-	sc := scanner{segment: s, in: bufio.NewReaderSize(nil, scanBufferBytes)}
-	sc.seek(0)
-	for sc.at < s.synced {
+	for sc := newScanner(s); sc.at < s.synced; {
 		start := sc.at
 		record, err := sc.next()
 		switch err {
@@ -84,6 +82,12 @@ type scanner struct {
 	*segment
 	in *bufio.Reader
 	at int64
+}
+
+func newScanner(s *segment) *scanner {
+	sc := &scanner{segment: s, in: bufio.NewReaderSize(nil, scanBufferBytes)}
+	sc.seek(0)
+	return sc
 }
 
 func (sc *scanner) seek(at int64) {

@@ -14,6 +14,8 @@ import (
 	"slices"
 	"syscall"
 	"unsafe"
+
+	"github.com/samber/lo"
 )
 
 // RingName is the ring's file. It ends in its format.
@@ -136,10 +138,12 @@ func readRing(fs FS) (pieces []piece, damaged bool, err error) {
 func (l *Log) restore() error {
 	pieces, damaged, err := readRing(l.fs)
 	for _, s := range l.segments {
-		for _, p := range pieces {
-			if p.marker != s.marker {
-				continue
-			}
+		own := lo.Filter(pieces, func(p piece, _ int) bool { return p.marker == s.marker })
+		if s.contradicts(own) {
+			damaged = true
+			continue
+		}
+		for _, p := range own {
 			if damaged = damaged || p.synced > s.synced; p.offset > s.synced && !damaged {
 				continue // Its write was torn.
 			}
@@ -152,6 +156,44 @@ func (l *Log) restore() error {
 	}
 	l.damaged = damaged
 	return err
+}
+
+// contradicts says whether the file has an intact record where the pieces have other bytes. Then a program that
+// knew no ring has gone on from the file's end, and the two histories cannot be joined: records refer to earlier ones by their order.
+func (s *segment) contradicts(pieces []piece) bool {
+	var sc *scanner
+	var bad error
+	for _, p := range pieces {
+		at, differs := s.firstDifference(p)
+		if !differs {
+			continue
+		}
+		if sc == nil {
+			sc = newScanner(s)
+		}
+		for sc.at <= at {
+			start := sc.at
+			if _, bad = sc.next(); bad != nil && (bad != errDamaged || sc.findMarker(start+1) != nil) {
+				return false
+			}
+		}
+		if bad == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// firstDifference compares a piece with the file, as far as that goes and can be read.
+func (s *segment) firstDifference(p piece) (offset int64, differs bool) {
+	filed := make([]byte, len(p.bytes))
+	n, _ := s.file.ReadAt(filed, p.offset)
+	for i := range n {
+		if filed[i] != p.bytes[i] {
+			return p.offset + int64(i), true
+		}
+	}
+	return 0, false
 }
 
 // place writes what lies within the file too, as a power cut may have left a hole there.

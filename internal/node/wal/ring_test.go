@@ -120,7 +120,7 @@ func TestTheRingIsWrittenAsItsGoldenFileHasIt(t *testing.T) {
 		folders["memory"] = memory
 	}
 	for name, dir := range folders {
-		file := filepath.Join(dir, "00000000000000000001-ABCDEFGHIJKL.v3.log")
+		file := filepath.Join(dir, "00000000000000000001-ABCDEFGHIJKL.v4.log")
 		must(t, os.WriteFile(file, nil, 0o600))
 		l := expect(t, wal.OS(dir), nil, false)
 		var records []record
@@ -150,4 +150,46 @@ func TestALaterRingIsRefused(t *testing.T) {
 func TestARingIsReadWhateverSizeTheNextWillHave(t *testing.T) {
 	fs, _, records := onlyInTheRing(t)
 	expect(t, ringless{fs}, records, false)
+}
+
+// The first release knew no ring. After a crash of the second, it wrote on from the ends of the files.
+func TestAnOldRingOverwritesNoNewerRecord(t *testing.T) {
+	for _, size := range []int{1, 454, 10_000} {
+		fs, _, _ := onlyInTheRing(t)
+		must(t, fs.Rename(wal.RingName, "unknown"))
+		l := expect(t, ringless{fs}, nil, false)
+		newer := add(t, l, 1, strings.Repeat("n", size), "and another")
+		must(t, l.Sync())
+		must(t, fs.Rename("unknown", wal.RingName))
+		expect(t, fs, newer, true)
+	}
+}
+
+func TestTheRingMendsABadRecordOfAFile(t *testing.T) {
+	fs, _, records := onlyInTheRing(t)
+	must(t, expect(t, fs, records, false).Close())
+	fs.Damage(int(records[4].offset))
+	expect(t, fs, records, false)
+}
+
+func TestTheLastFormatOpensWholeAndIsRenamedWhereverThatIsCutShort(t *testing.T) {
+	for done := range 3 {
+		fs := memfs.New()
+		l := expect(t, fs, nil, false)
+		records := slices.Concat(add(t, l, 1, "one"), add(t, l, 2, "two"), add(t, l, 3, "three"))
+		must(t, l.Sync())
+		names, _ := fs.List()
+		for _, name := range names[:3] {
+			must(t, fs.Rename(name, strings.Replace(name, ".v4.", ".v3.", 1)))
+		}
+		fs.FailOnce(done, memfs.Lost)
+		if _, err := wal.Open(fs, [32]byte{}); err == nil {
+			t.Fatalf("it opens with only %d new names", done)
+		}
+		expect(t, fs, records, false)
+		fs.Crash(nil)
+		if after, _ := fs.List(); !slices.Equal(after, names) {
+			t.Errorf("the files are %v, and not %v", after, names)
+		}
+	}
 }

@@ -12,7 +12,8 @@ import (
 )
 
 // format is that of the records and of what they hold. It is in a file's name, unless it is below 3.
-const format = 3
+// Format 4 only has more kinds of record than oldestFormat. A program that would skip those, or the ring, refuses its names.
+const format, oldestFormat = 4, 3
 
 // A record is marker, length, payload checksum, header checksum, payload.
 const (
@@ -45,7 +46,7 @@ func newSegment(network [32]byte, epoch uint64) *segment {
 	return &segment{network: network, epoch: epoch, marker: rand.Text()[:markerBytes]}
 }
 
-// parseName returns the segment that a file holds, or nil if it is no log's. It refuses another format.
+// parseName returns the segment that a file holds, or nil if it is no log's. It refuses a format that cannot be read.
 func parseName(name string) (*segment, error) {
 	if name != RingName && ringName.MatchString(name) {
 		return nil, errors.New("a newer tallyfold wrote it; install that one again")
@@ -60,7 +61,7 @@ func parseName(name string) (*segment, error) {
 	}
 	const cure = "move the .log files out of data/, and the node will catch up; only mail that it had not yet reported is lost"
 	switch written, _ := strconv.Atoi(match[3]); {
-	case written < format:
+	case written < oldestFormat:
 		return nil, errors.New("an older tallyfold wrote it, in a format that this one cannot read; " + cure)
 	case written > format:
 		return nil, errors.New("a newer tallyfold wrote it; install that one again, or else " + cure)

@@ -92,6 +92,19 @@ func (m *FS) Remove(name string) error {
 	return m.failure(None).apply(func() { delete(m.files, name) })
 }
 
+// Rename implements wal.FS.
+func (m *FS) Rename(from, to string) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.files[from] == nil {
+		return fs.ErrNotExist
+	}
+	return m.failure(None).apply(func() {
+		m.files[to] = m.files[from]
+		delete(m.files, from)
+	})
+}
+
 // SyncDir implements wal.FS.
 func (m *FS) SyncDir() error {
 	m.mu.Lock()
