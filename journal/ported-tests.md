@@ -109,3 +109,5 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | the prover's transcript `full-jury` | recounts wait while listings are late and mail is held back, and go afterwards | `TestRecountsGiveWayInAnOverloadButNeverStop`. Up to a third may now go meanwhile, and some must; the rest must go within 3 s | read: yes, for the new rule, and it adds a pace under the planned mail. It asks for half of the backlog in those 3 s, and not for all the rest |
 | the lab's checker, across a roster change | 95% of the members list an item | A leaver stops counting from its own first answer of the epoch that drops it, at most 2 s early. Seed 8110249 of the soak had failed for leavers with fast clocks | read: weaker only by those 2 s, which sound clocks are allowed. New cases show that one who leaves sooner, or stays, is not excused |
 | `gossip.TestALiarThatServesSomeUpdatesDelaysOnlyOne` | a liar that keeps some updates back delays at most the first | `…DelaysNone`: the same scene, and the first may not wait either | read: yes, and stricter |
+| `window.TestAClaimThatIsMadeAnewTakesTheOldOnesPlace` | a holder counts once across a late change of key | It demanded a count of 0 until the holder had signed again, which is the loss O8. It now demands 1 throughout | not yet read |
+| a case of `rules.TestWhatCountsOverAWindow` | a stamp dated after its holder left does not count | That too is O8, so it now counts. `TestAnOverdueReportIsNotFiled…` sees that it gets no receipt | not yet read |

@@ -75,6 +75,8 @@ func describeTrust(out io.Writer, g *genesis.Genesis, r *roster.Roster) {
 		fmt.Fprintln(out, "  claims are not accepted, so mail that no source has stamped is not counted")
 	case p.Trusts(genesis.AnyClaims):
 		fmt.Fprintf(out, "  Warning: any %d members can make any item popular by claiming it\n", threshold)
+	case bar > r.Len():
+		fmt.Fprintf(out, "  Warning: claims make no item popular, only reported, since so small a sample cannot tell the %d who may lie from all; raise sample and rate_ppm\n", r.Len()/3)
 	case bar > threshold:
 		fmt.Fprintf(out, "  %d claims make an item popular, and %d may lie; from %d it is reported\n", bar, r.Len()/3, threshold)
 	default:

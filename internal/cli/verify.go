@@ -33,7 +33,12 @@ func newVerify() *cobra.Command {
 			if chain, err = chainAround(dir, chain, verify.RosterVersion(data)); err != nil {
 				return err
 			}
-			shown, err := verify.New(g, chain, time.Now()).File(data)
+			verifier := verify.New(g, chain, time.Now())
+			verifier.Past = func(version uint64) *roster.Roster {
+				past, _ := home.ReadPastVersion(dir, chain, version) // The verifier says which one it lacks.
+				return past
+			}
+			shown, err := verifier.File(data)
 			if err != nil {
 				return fmt.Errorf("%s is not valid: %w", args[0], err)
 			}

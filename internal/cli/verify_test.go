@@ -83,3 +83,32 @@ func TestAClaimUnderAReplacedKeyPassesInAllLaterVersions(t *testing.T) {
 		}
 	}
 }
+
+// One of seven leaves, and a newcomer joins four epochs later. For a while, four claims are then only reported.
+func TestACertificateKeepsItsStatusInAllLaterVersions(t *testing.T) {
+	policy := genesis.Policy{Schemes: []string{"claim"}, Distrusts: genesis.Anyone}
+	g := &genesis.Genesis{Start: time.Now().Add(-24 * time.Hour).Truncate(time.Second), Epoch: time.Minute, Policy: policy}
+	founded := rulestest.Must(founding.New(strings.NewReader(strings.Repeat("one network of seven ", 99)), g, roster.DefaultSizes(7, 0, 0), 7, nil))
+	first := &rulestest.Network{Version: rules.New(founded.Genesis, sig.NewNetwork(founded.Genesis.ID()), founded.Roster), Founded: founded}
+	second, key := first.Next(20, func(d *roster.Draft) { rulestest.Must(0, d.Leave(6)) }), sig.FromSeed([32]byte{1})
+	w := second.Next(24, func(d *roster.Draft) { d.Join(key.Public(), first.Network.VoteKey(key), "new.invalid:7400") })
+	founded.Keys = append(founded.Keys, key)
+	dir, chain := t.TempDir(), rulestest.Must(roster.NewChain(w.Genesis, w.Network, first.Roster, second.Roster))
+	rulestest.Must(0, home.WriteGenesis(dir, w.Genesis))
+
+	entry := rules.Entry{Item: rulestest.ItemOf(evidence.Claim, 1), CountedIn: 25, Count: 4}
+	update := w.Update(w.Proposal(w.Genesis.StartOf(25), entry)).Update()
+	file := answer.Certificate(client.Standing{}, w.Network.ID, rules.Bars{}, peer.Certificate{Entry: entry, Update: update, Jury: w.Juries(25)[0]})
+	for ; w.Roster.Version < 2*roster.Kept; w = w.Next(w.Roster.FromEpoch + 20) {
+		rulestest.Must(0, chain.Add(w.Roster))
+		rulestest.Must(0, home.WriteChain(dir, chain))
+		for status, want := range map[string]string{client.Reported: "Valid", client.Popular: "is reported"} {
+			path := filepath.Join(dir, status)
+			file.Status = status
+			rulestest.Must(0, os.WriteFile(path, rulestest.Must(json.Marshal(file)), 0o644))
+			if output, _ := exec.Command("tallyfold", "verify", "--dir", dir, path).CombinedOutput(); !strings.Contains(string(output), want) {
+				t.Errorf("while version %d is the latest, a file that says %s gives: %s", w.Roster.Version, status, output)
+			}
+		}
+	}
+}

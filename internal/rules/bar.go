@@ -15,17 +15,37 @@ import (
 // Bar returns the least count of claims that liars could not reach, even with the honest holders of a rare item.
 // From there a listing is popular, and below it only reported. It is 0 where any claims are trusted.
 //
-// A count can have the claims of an earlier roster's members, so it takes that one too: see lingers. They are usually the same.
-func Bar(g *genesis.Genesis, before, during *roster.Roster) int {
+// A count can have the claims of earlier rosters' members, so it takes a span of versions, which ends with the one in force: see lingers.
+func Bar(g *genesis.Genesis, span ...*roster.Roster) (bar int) {
+	during := span[len(span)-1]
 	if during.PolicyUnder(g).Trusts(genesis.AnyClaims) {
 		return 0
 	}
-	// Liars who leave, and those who take their places, are counted together.
-	joined := int(during.NextID - before.NextID)
-	left := before.Len() + joined - during.Len()
-	had, has := MayLie(before.Len()), MayLie(during.Len())
-	liars := max(had, has, min(had+has, had+joined, has+left))
-	return max(barAbove(liars, before), barAbove(liars, during))
+	liars := liarsAmong(span)
+	for _, r := range span {
+		bar = max(bar, barAbove(liars, r))
+	}
+	return bar
+}
+
+// liarsAmong returns how many ids can have been liars' in a span of versions. Each that is not in
+// one of them has left before it or joined after it, and so every version gives a bound.
+func liarsAmong(span []*roster.Roster) int {
+	least, most := 0, math.MaxInt
+	for pivot, r := range span {
+		liars := MayLie(r.Len())
+		least = max(least, liars)
+		for i, after := range span[1:] {
+			before := span[i]
+			if joined := int(after.NextID - before.NextID); i < pivot {
+				liars += min(before.Len()+joined-after.Len(), MayLie(before.Len()))
+			} else {
+				liars += min(joined, MayLie(after.Len()))
+			}
+		}
+		most = min(most, liars)
+	}
+	return max(least, most)
 }
 
 // MayLie returns how many of so many members may be liars.
@@ -34,13 +54,17 @@ func MayLie(members int) int { return members / 3 }
 func barAbove(liars int, r *roster.Roster) int {
 	s, peers := r.Sizes, r.Len()
 	bar := liars + int(int64(max(0, peers-liars))*int64(s.RarePPM)/roster.Million) + 1
-	if drawsTickets(r) {
-		// Such a count is an estimate, and liars can try fingerprints until it is high. This is about five standard deviations.
-		reports := min(int64(s.Sample), int64(bar)*int64(s.RatePPM)/roster.Million)
-		root := max(1, int64(math.Sqrt(float64(reports))))
-		bar = max(bar, min(peers, int(int64(bar)*(root+3)*(root+3)/(root*root))))
+	if !drawsTickets(r) {
+		return bar
 	}
-	return bar
+	// Such a count is an estimate, and liars can try fingerprints until it is high. This is about five standard deviations.
+	reports := min(int64(s.Sample), int64(bar)*int64(s.RatePPM)/roster.Million)
+	root := max(1, int64(math.Sqrt(float64(reports))))
+	lucky := int(int64(bar) * (root + 3) * (root + 3) / (root * root))
+	if s.RatePPM == roster.Million && bar <= s.Sample { // They are too few to fill a sample, so luck gives them nothing.
+		return max(bar, min(peers, lucky))
+	}
+	return lucky // It is out of everyone's reach if it is over the number of peers.
 }
 
 // lingers is for how many epochs of a version a count may have claims by the members of the one before. Nobody can
@@ -55,27 +79,43 @@ type barStep struct {
 	bar       int
 }
 
+// unknownBar is that of an epoch whose span of versions is not all at hand. No count reaches it.
+const unknownBar = math.MaxInt
+
 // BarsOf returns the bars under some roster versions, which follow each other.
 func BarsOf(g *genesis.Genesis, versions []*roster.Roster) (b Bars) {
-	if oldest := versions[0]; Bar(g, oldest, oldest) > 0 {
-		b.steps = []barStep{{0, math.MaxInt}} // Nothing says how many could lie before it.
-	}
-	var changes []uint64
+	changes := []uint64{0}
 	for _, r := range versions {
 		changes = append(changes, r.FromEpoch, r.FromEpoch+lingers)
 	}
 	slices.Sort(changes)
-	governing := func(epoch uint64) int {
-		return max(0, sort.Search(len(versions), func(i int) bool { return versions[i].FromEpoch > epoch })-1)
-	}
 	for _, epoch := range changes {
-		step, during := barStep{fromEpoch: epoch}, governing(epoch)
-		for _, before := range versions[governing(Before(epoch, lingers)) : during+1] {
-			step.bar = max(step.bar, Bar(g, before, versions[during]))
+		bar := barIn(g, versions, epoch)
+		if bar > 0 && !KnowsBar(versions[0], epoch) {
+			bar = unknownBar
 		}
-		b.steps = append(b.steps, step)
+		b.steps = append(b.steps, barStep{epoch, bar})
 	}
 	return b
+}
+
+// KnowsBar says whether the bar of an epoch follows from the versions since one.
+func KnowsBar(oldest *roster.Roster, epoch uint64) bool {
+	return oldest.Version == 1 || oldest.FromEpoch+lingers <= epoch
+}
+
+func barIn(g *genesis.Genesis, versions []*roster.Roster, epoch uint64) int {
+	return Bar(g, versions[governingIn(versions, Before(epoch, lingers)):governingIn(versions, epoch)+1]...)
+}
+
+// governingIn returns the index of the version that governs an epoch, or 0 if that is not among them.
+func governingIn(versions []*roster.Roster, epoch uint64) int {
+	return max(0, sort.Search(len(versions), func(i int) bool { return versions[i].FromEpoch > epoch })-1)
+}
+
+// Known says whether an entry's status is certain. If not, it is shown as reported.
+func (b Bars) Known(e Entry) bool {
+	return e.Item.Scheme() != evidence.Claim || b.At(e.CountedIn) != unknownBar
 }
 
 // At returns the bar for what is counted in an epoch.
@@ -95,21 +135,23 @@ func (e Entry) below(bar int) bool { return e.Count < bar && e.Item.Scheme() == 
 
 // Reported is [Bars.Reported] by the rosters that this version knows.
 func (v *Version) Reported(e Entry) bool {
-	return e.below(Bar(v.Genesis, v.rosterAt(Before(e.CountedIn, lingers)), v.rosterAt(e.CountedIn)))
+	return e.below(barIn(v.Genesis, v.known(), e.CountedIn))
 }
 
-// rosterAt is governing, for an epoch that may be before this version's first.
-func (v *Version) rosterAt(epoch uint64) *roster.Roster {
-	if epoch < v.Roster.FromEpoch && v.Previous != nil {
-		return v.Previous
+// known returns the rosters that this version knows, in order.
+func (v *Version) known() []*roster.Roster {
+	if v.Previous == nil {
+		return append([]*roster.Roster{v.Roster}, v.Later...)
 	}
-	return v.governing(epoch)
+	return slices.Concat(v.Earlier, []*roster.Roster{v.Previous, v.Roster}, v.Later)
 }
 
 // barRung returns the most reports, up to so many, that just prove one of this version's bars; or 0.
 func (v *Version) barRung(reports int) (rung int) {
-	for _, before := range []*roster.Roster{v.Roster, v.rosterAt(v.Roster.FromEpoch - 1)} {
-		bar := int64(Bar(v.Genesis, before, v.Roster))
+	known := v.known()
+	known = known[:len(known)-len(v.Later)]
+	for span := known[governingIn(known, Before(v.Roster.FromEpoch, lingers)):]; len(span) > 0; span = span[1:] {
+		bar := int64(Bar(v.Genesis, span...))
 		if enough := int((bar*int64(v.Roster.Sizes.RatePPM) + roster.Million - 1) / roster.Million); enough <= reports {
 			rung = max(rung, enough)
 		}

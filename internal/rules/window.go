@@ -5,7 +5,6 @@ package rules
 import (
 	"errors"
 
-	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -52,16 +51,6 @@ func (v *Version) Payers(p Proof) []roster.ID {
 		payers[i] = v.Payer(r.Holder, v.Roster.Sizes.Window.Seconds > 0 && !v.Fresh(r, p.CountedIn))
 	}
 	return payers
-}
-
-// outlivesKey says whether a true claim is of no use to a proof of an epoch, since its key has left the roster.
-// Such a key may be anyone's, and can sign with any date. The bar allows for that only while it lingers.
-func (v *Version) outlivesKey(s Signing, countedIn uint64) bool {
-	if s.Scheme != evidence.Claim || s.Dated+lingers > countedIn || v.Policy().Trusts(genesis.AnyClaims) {
-		return false
-	}
-	_, former := v.Roster.FormerKeyIn(s.Holder, s.Dated)
-	return former
 }
 
 // SignerOf returns the key that must have signed a report, and whether the report is otherwise true.

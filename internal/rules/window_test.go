@@ -28,7 +28,7 @@ func TestWhatCountsOverAWindow(t *testing.T) {
 		{"the one before", trusting, evidence.Stamp, 0, 9, false, false},
 		{"the one after its last", trusting, evidence.Stamp, 0, 71, false, false},
 		{"a leaver's stamp", trusting, evidence.Stamp, 1, 19, true, true},
-		{"one from after it left", trusting, evidence.Stamp, 1, 20, false, false},
+		{"one from before it may have known that it had left", trusting, evidence.Stamp, 1, 20, true, true},
 		{"a leaver's claim", trusting, evidence.Claim, 1, 19, true, true},
 		{"a claim under a replaced key", trusting, evidence.Claim, 2, 19, true, true},
 		{"one from after that", trusting, evidence.Claim, 2, 20, false, false},

@@ -13,7 +13,11 @@ import (
 // status says in words what a certified entry amounts to. Jurors sign no status, so it is worked out again from the rosters.
 func (v Verifier) status(version *rules.Version, e rules.Entry, c client.Certificate) (string, error) {
 	status, words := client.Popular, client.Popular
-	if rules.BarsOf(v.genesis, v.rosters.Versions()).Reported(e) {
+	bars, err := v.barsFor(e)
+	if err != nil {
+		return "", err
+	}
+	if bars.Reported(e) {
 		status, words = client.Reported, "only reported: liars alone could have made so many claims"
 	}
 	switch {
@@ -26,6 +30,24 @@ func (v Verifier) status(version *rules.Version, e rules.Entry, c client.Certifi
 		return words + "; the file has no stamps, so only the jurors have checked their sources", nil
 	}
 	return words, nil
+}
+
+// barsFor goes back through the versions until an entry's status is certain.
+func (v Verifier) barsFor(e rules.Entry) (rules.Bars, error) {
+	for versions := v.rosters.Versions(); ; {
+		bars := rules.BarsOf(v.genesis, versions)
+		if bars.Known(e) {
+			return bars, nil
+		}
+		var before *roster.Roster
+		if v.Past != nil {
+			before = v.Past(versions[0].Version - 1)
+		}
+		if before == nil {
+			return bars, fmt.Errorf("its status cannot be checked without roster %d; name the folder of a node or an authority that ran at that time", versions[0].Version-1)
+		}
+		versions = append([]*roster.Roster{before}, versions...)
+	}
 }
 
 // sourcesOf checks stamps as a juror does. They come from a tally, which shows no renewal, so none need be fresh.

@@ -28,6 +28,9 @@ const MaxFileBytes = 32 << 20
 
 // Verifier checks one network's files.
 type Verifier struct {
+	// Past returns a version that is before the chain's, or nil if there is none. It may be nil.
+	Past func(version uint64) *roster.Roster
+
 	genesis *genesis.Genesis
 	network *sig.Network
 	rosters *roster.Chain
@@ -36,7 +39,7 @@ type Verifier struct {
 
 // New takes the rosters' signatures as checked. It accepts no certificate from later than now.
 func New(g *genesis.Genesis, rosters *roster.Chain, now time.Time) Verifier {
-	return Verifier{g, sig.NewNetwork(g.ID()), rosters, now}
+	return Verifier{genesis: g, network: sig.NewNetwork(g.ID()), rosters: rosters, now: now}
 }
 
 // File checks a certificate, a clearing, a head or a saved report, in JSON, and returns in words what it shows.

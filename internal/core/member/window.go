@@ -1,11 +1,13 @@
 package member
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -47,4 +49,22 @@ func (m *Member) withWindow(fresh []Holder, item evidence.Item, countedIn uint64
 		}
 	}
 	return append(all, fresh...)
+}
+
+// oncePerRelay makes one holder of a relay that has come back under a new id.
+func (m *Member) oncePerRelay(holders []Holder) (relays []Holder) {
+	relay := func(h Holder) roster.ID { return m.seat.Rules.Roster.LatestID(h.ID) }
+	if !slices.ContainsFunc(holders, func(h Holder) bool { return relay(h) != h.ID }) {
+		return holders
+	}
+	slices.SortStableFunc(holders, func(a, b Holder) int { return cmp.Compare(relay(a), relay(b)) })
+	for _, h := range holders {
+		if last := len(relays) - 1; last >= 0 && relay(relays[last]) == relay(h) { // The later id has the fresher report.
+			earlier := relays[last]
+			h.Others, earlier.Others = append(h.Others, earlier.Others...), nil
+			h.Others, relays = append(h.Others, earlier), relays[:last]
+		}
+		relays = append(relays, h)
+	}
+	return relays
 }

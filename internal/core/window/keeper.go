@@ -164,7 +164,7 @@ func (k *Keeper) take(now role.Moment, reports []evidence.Report) (kept []*recor
 		}
 	}
 	for i, isTrue := range k.seat.Rules.Truths(news) {
-		if r := records[i]; isTrue && !s.has(r) && s.hasRoom(r, peers) {
+		if r := records[i]; (isTrue || k.provesOverdue(r)) && !s.has(r) && s.hasRoom(r, peers) {
 			s.add(r)
 			kept = append(kept, r)
 		}
@@ -216,10 +216,10 @@ func (k *Keeper) Counting(item evidence.Item, epoch uint64) (reports []evidence.
 				r.signer = signer
 			}
 		}
-		return signer != 0 && r.signer == signer
+		return signer != 0 && r.signer == signer || k.provesOverdue(r)
 	}
 	for _, r := range k.store.latest(item, rules.Before(epoch, k.seat.Rules.Reach()), epoch, isTrue) {
-		reports = append(reports, r.report())
+		reports = append(reports, k.shown(r))
 	}
 	return reports, work
 }

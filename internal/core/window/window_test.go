@@ -139,9 +139,12 @@ func TestAClaimThatIsMadeAnewTakesTheOldOnesPlace(t *testing.T) {
 	w.file(w.net.Report(claim, 1, 9))
 	w.pass(time.Second)
 	w.change(func(d *roster.Draft) { _ = d.Rekey(1, key.Public(), sig.VoteKey{1}) })
-	w.needCount(claim, 0)
-	w.restartAll()
-	w.needCount(claim, 0)
+	for range 2 { // Only the member that it was filed with has it yet.
+		if kept, _ := w.houses[0].Counting(claim, w.epoch()); len(kept) != 1 || w.net.CheckEvidence(kept[0]) != nil {
+			t.Fatalf("peer 0 counts %d reports, or a false one", len(kept))
+		}
+		w.restartAll()
+	}
 	w.file(evidence.Report{Item: claim, Holder: 1, Evidence: w.net.NewClaim(key, claim, 1, w.wall)})
 	w.passEpochs(3)
 	w.needCount(claim, 1)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
+	"slices"
 
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
@@ -28,6 +30,40 @@ func (r *Roster) FormerKeyIn(id ID, epoch uint64) (sig.PublicKey, bool) {
 		}
 	}
 	return sig.PublicKey{}, false
+}
+
+// KeyLostBy returns the last key that a peer had lost by an epoch. Its Until is never 0.
+func (r *Roster) KeyLostBy(id ID, epoch uint64) (FormerKey, bool) {
+	for _, f := range slices.Backward(r.Former) {
+		if f.Until = cmp.Or(f.Until, r.FromEpoch); f.ID == id && f.Until <= epoch {
+			return f, true
+		}
+	}
+	return FormerKey{}, false
+}
+
+// LatestID returns the id under which a peer last came back with the key that it left with, or else the same id.
+// Its reports under all those ids are one holder's.
+func (r *Roster) LatestID(id ID) ID {
+	if r.Former == nil {
+		return id
+	}
+	if _, enrolled := r.position(id); enrolled {
+		return id
+	}
+	last, known := r.KeyLostBy(id, math.MaxUint64)
+	if !known {
+		return id
+	}
+	for _, f := range r.Former {
+		if f.ID > id && f.Key == last.Key {
+			return r.LatestID(f.ID)
+		}
+	}
+	if back, found := r.Find(last.Key); found {
+		return back
+	}
+	return id
 }
 
 // formerAfter returns the former keys of the version after r, which has these sizes and keys.

@@ -1,0 +1,85 @@
+package ambush
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+func withAnHour(s *roster.Sizes) { s.Window.Seconds = 3600 }
+
+// giveAll hands every peer a version.
+func (w *world) giveAll(r *roster.Roster) {
+	w.Helper()
+	for _, p := range w.peers {
+		if err := p.AddRoster(r); err != nil {
+			w.Fatal(err)
+		}
+	}
+}
+
+// A version ends peer 6's key from epoch 2. It comes only after that peer has saved a report, and has forgotten it.
+func TestALateVersionVoidsNoSavedReport(t *testing.T) {
+	const epoch = 10 * time.Second
+	changes := map[string]func(*roster.Draft){
+		"leave": func(d *roster.Draft) { _ = d.Leave(6) },
+		"rekey": func(d *roster.Draft) { _ = d.Rekey(6, sig.PublicKey{1}, sig.VoteKey{1}) },
+	}
+	for name, change := range changes {
+		for _, scheme := range []evidence.Scheme{evidence.Claim, evidence.Stamp} {
+			for _, wait := range []time.Duration{epoch, 20 * epoch} {
+				t.Run(fmt.Sprint(name, ",", scheme, ",", wait), func(t *testing.T) {
+					w := newTown(t, 7, epoch, withAnHour)
+					w.run(wait)
+					item := w.item(scheme)
+					w.save(item, 6)
+					w.run(6 * epoch)
+					w.giveAll(w.Next(2, change).Roster)
+					w.run(epoch)
+					w.kill(6)
+					for id := range roster.ID(6) { // So each has it only from the others.
+						w.wipe(id)
+						w.run(epoch)
+					}
+					w.wantHolder(0, item, w.epoch(), 6)
+					w.save(item, 0, 1, 2)
+					w.wantListed(item, 5, 4)
+				})
+			}
+		}
+	}
+}
+
+func TestARelayThatReturnsUnderANewIDCountsOnce(t *testing.T) {
+	const epoch = 10 * time.Second
+	for _, scheme := range []evidence.Scheme{evidence.Claim, evidence.Stamp} {
+		t.Run(scheme.String(), func(t *testing.T) {
+			w := newTown(t, 7, epoch, withAnHour)
+			item := w.item(scheme)
+			w.save(item, 0, 1, 6)
+			was, _ := w.Roster.Member(6)
+			dropped := w.Next(3, func(d *roster.Draft) { _ = d.Leave(6) })
+			back := dropped.Next(7, func(d *roster.Draft) { d.Join(was.Key, was.VoteKey, was.Address) })
+			w.giveAll(dropped.Roster)
+			w.giveAll(back.Roster)
+			w.run(5 * epoch)
+			w.kill(6)
+			again := w.add(w.Key(6), w.Roster, dropped.Roster, back.Roster)
+			w.run(2 * epoch)
+			w.save(item, again)
+			w.run(epoch)
+			if tally := w.tally(0, item, w.epoch()); tally.Count != 3 || !tally.Majority || w.verdicts(item, 0)["not_popular"] == 0 {
+				t.Errorf("three relays had it: the holders are %v (majority: %v), and it is %v", townHolders(tally), tally.Majority, w.verdicts(item, 0))
+			}
+			w.save(item, 2)
+			if w.wantListed(item, 5, 4); !slices.Contains(townHolders(w.tally(0, item, w.epoch())), 2) {
+				t.Error("the fourth relay is not in the tally")
+			}
+		})
+	}
+}

@@ -1,0 +1,91 @@
+package rules
+
+// This file is what the reports of former and new members count for. See docs/protocol-rosters.md.
+
+import (
+	"errors"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// overdue returns the key that a report's holder had lost by the report's date, if the report counts all the same.
+// A version can reach the members long after its first epoch, and what they saved until then must stay.
+// That gives a thief no new voice, since he could backdate a claim. No such report can be filed anew.
+func (v *Version) overdue(s Signing) (lost roster.FormerKey, is bool) {
+	if v.Roster.Former == nil || s.Scheme == evidence.Claim && s.Source != evidence.FormerMark {
+		return lost, false
+	}
+	if _, enrolled := v.Layout.Place(s.Holder); enrolled && s.Scheme != evidence.Claim {
+		return lost, false
+	}
+	lost, is = v.Roster.KeyLostBy(s.Holder, s.Dated)
+	return lost, is && v.Reach() >= Hold && s.Dated < lost.Until+max(v.Reach(), Handover)
+}
+
+// mayBeFiled says whether a true report can get receipts under this version.
+func (v *Version) mayBeFiled(r evidence.Report) bool {
+	if v.Roster.Former == nil {
+		return true
+	}
+	_, overdue := v.overdue(v.SigningOf(r.Original()))
+	return !overdue
+}
+
+// AsOverdue returns a claim as this version takes it if its holder signed it with a key that it did not yet know it had lost.
+// It verifies nothing, and returns false if the holder had lost none.
+func (v *Version) AsOverdue(r evidence.Report) (evidence.Report, bool) {
+	if v.Roster.Former == nil || r.Item.Scheme() != evidence.Claim || r.Source() != 0 {
+		return r, false
+	}
+	marked := r.UnderFormerKey()
+	_, may := v.overdue(v.SigningOf(marked))
+	return marked, may
+}
+
+// outlivesKey says whether a true claim is of no use to a proof of an epoch, since its key has left the roster.
+// Such a key may be anyone's, and can sign with any date. The bar allows for that only while it lingers.
+func (v *Version) outlivesKey(s Signing, countedIn uint64) bool {
+	if s.Scheme != evidence.Claim || v.Policy().Trusts(genesis.AnyClaims) {
+		return false
+	}
+	if s.Source == evidence.FormerMark {
+		lost, _ := v.overdue(s)
+		return lost.Until+lingers <= countedIn+1
+	}
+	if s.Dated+lingers > countedIn {
+		return false
+	}
+	_, former := v.Roster.FormerKeyIn(s.Holder, s.Dated)
+	return former
+}
+
+// JoinedAfter says whether a holder's claims are of no use to a proof of an epoch, since the bar of that epoch does not allow for it.
+func (v *Version) JoinedAfter(scheme evidence.Scheme, holder roster.ID, countedIn uint64) bool {
+	if scheme != evidence.Claim || countedIn >= v.Roster.FromEpoch {
+		return false
+	}
+	known := v.known()
+	then := known[governingIn(known, countedIn)]
+	return holder >= then.NextID && !then.PolicyUnder(v.Genesis).Trusts(genesis.AnyClaims)
+}
+
+// checkHolders returns why a proof names a holder that the bar does not allow for, or one relay under two ids.
+func (v *Version) checkHolders(p Proof) error {
+	relays := p.Holders()
+	for i, r := range p.Reports {
+		if v.JoinedAfter(p.Item.Scheme(), r.Holder, p.CountedIn) {
+			return errors.New("a proof has the claim of a peer that joined after its epoch")
+		}
+		if v.Roster.Former != nil && v.outlivesKey(v.SigningOf(r), p.CountedIn) {
+			return errors.New("a proof has an old claim under a key that has left the roster")
+		}
+		relays[i] = v.Roster.LatestID(r.Holder)
+	}
+	if slices.Sort(relays); len(slices.Compact(relays)) < len(p.Reports) {
+		return errors.New("a proof names one relay under two ids")
+	}
+	return nil
+}

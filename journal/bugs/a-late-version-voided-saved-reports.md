@@ -1,0 +1,15 @@
+# A version that took effect in the past voided saved reports (O8)
+
+**Found by** a model that tested the operator's tools, and had not written them.
+
+**How it showed.** A member gave `rekey` or `leave`. Two of four authorities crashed in mid-vote, and signed three epochs after the version's first epoch. What the member had saved meanwhile left every tally, and listed nothing.
+
+**Cause.** A key was void from the version's first epoch, however late the members heard of that.
+
+**Fix.** Under a window such a report is *overdue*, and goes on counting (`rules/former.go`). The keeper has it as it was signed, and shows a claim with the first byte 254, which says that the former key signed it. So every report still has one possible signer. It gets no new receipt, and lingers in proofs no longer than a backdated claim.
+
+**Not chosen.** Authorities cannot promise never to be late: whatever the last step is, they can crash or be cut off after it, and a signature cannot be taken back. Having the holder sign again needs it to keep all its mail for a week, and to be still there. Trying both keys on every claim would double the cost of a rekeyed member's mail for a week.
+
+**Tests.** `TestALateVersionVoidsNoSavedReport` (internal/lab/ambush), `TestAnOverdueReportIsNotFiledAndLingersNoLongerThanABackdatedOne` (internal/rules).
+
+**Cost.** A change of protocol. A key that has left can stand in tallies for two windows, where it was one; in proofs too, if any claims are trusted. Without a window nothing has changed, and a retired source's stamps are still void.
