@@ -187,7 +187,7 @@ func TestSpamAssassinScoresTheHeaderOfAMilterAheadOfIt(t *testing.T) {
 	t.Parallel()
 	guide, err := os.ReadFile("../../docs/filters.md")
 	must(t, err)
-	checks := regexp.MustCompile(`"(inbound_header_checks =.*)"`).FindSubmatch(guide)
+	checks := regexp.MustCompile(`"(header_checks =.*)"`).FindSubmatch(guide)
 	if checks == nil {
 		t.Fatal("the guide has no header_checks for SpamAssassin")
 	}

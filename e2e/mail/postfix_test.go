@@ -47,7 +47,7 @@ func TestAContentFilterLeavesTheFirstHeader(t *testing.T) {
 	)
 	for name, services := range map[string]string{
 		"by SMTP":                  bySMTP + back,
-		"by SMTP, with no milters": bySMTP + back + " -o receive_override_options=no_milters",
+		"by SMTP, with no milters": bySMTP + back + " -o receive_override_options=no_milters,no_header_body_checks",
 		"by SMTP, with no checks":  bySMTP + back + " -o receive_override_options=no_header_body_checks",
 		"by sendmail":              filter + sendmail,
 		"before the queue":         "-P smtp/inet/smtpd_proxy_filter=$BACK\n" + back + " -o cleanup_service_name=inbound",

@@ -58,7 +58,7 @@ While the node is stale, slow or down, mail is delivered. In Postfix's main.cf:
   tallyfold = { inet:127.0.0.1:7402, protocol=6, default_action=accept, connect_timeout=5s, command_timeout=10s, content_timeout=30s }
   smtpd_milters = $tallyfold, $tallyfold
   non_smtpd_milters = $tallyfold
-  inbound_header_checks = regexp:{ { /^X-Tallyfold:/ IGNORE } }
+  header_checks = regexp:{ { /^X-Tallyfold:/ IGNORE } }
   mime_header_checks =
   nested_header_checks =
   smtp_header_checks = regexp:{ { /^(Resent-)?Bcc:/ IGNORE } }
@@ -68,7 +68,7 @@ Any other milters go between the two: senders are learnt only from mail that get
 And in master.cf, so that it sees every field that a sender may have signed:
 
   smtp     inet  n - y - - smtpd -o cleanup_service_name=inbound
-  inbound  unix  n - n - 0 cleanup -o message_drop_headers= -o header_checks=$inbound_header_checks
+  inbound  unix  n - n - 0 cleanup -o message_drop_headers=
 
 With --scan it does the same for Exim, Rspamd and SpamAssassin, over HTTP.`,
 		Example: `  tallyfold milter --dir node
@@ -86,7 +86,7 @@ With --scan it does the same for Exim, Rspamd and SpamAssassin, over HTTP.`,
 	// Allowing networks lets mail servers on other machines share this milter; that gain was not measured. It is off because
 	// whoever may connect can have mail counted in this relay's name. Name your own mail servers, if they run elsewhere.
 	// No journal entry weighs it; journal/relay.md has what the milter does.
-	flags.StringSliceVar(&o.allowFrom, "allow-from", nil, "the `networks` that may connect, besides loopback")
+	flags.StringSliceVar(&o.allowFrom, "allow-from", nil, "the `networks` of your other mail servers, which may connect besides loopback")
 	// Deferring or rejecting keeps reported spam out with no filter; the gain was not measured. Both are off because other
 	// relays' users call some unsigned newsletters spam, and anybody can mail a text to their traps.
 	// Set them once you trust what the members report. See journal/spam-reports.md.
@@ -118,6 +118,9 @@ func (o milterOptions) run(ctx context.Context, log *slog.Logger) error {
 		return err
 	}
 	defer mailServers.Close()
+	if o.config.Hosts, err = access.ParseNetworks(o.allowFrom); err != nil {
+		return fmt.Errorf("--allow-from: %w", err)
+	}
 	metrics, err := openMetrics(o.metrics, o.allowFrom)
 	if err != nil {
 		return err

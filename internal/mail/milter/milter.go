@@ -5,7 +5,7 @@
 // listed as spam, or for more X-Tallyfold or Bcc fields than can be removed. Whatever else goes
 // wrong, with the message, the node or the DNS, it is accepted within a bounded
 // time. Every message that is accepted leaves with one such header, which is ours,
-// or with none if an authenticated or local user sent it.
+// or with none if an authenticated or local user sent it. What the site has accepted is not judged again.
 package milter
 
 import (
@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"time"
 
 	protocol "github.com/d--j/go-milter"
@@ -52,7 +53,9 @@ type Config struct {
 	// Action is for a listing that rests on stamps, and ClaimAction for one
 	// that rests on claims, which enough liars can make of anything.
 	Action, ClaimAction Action
-	Log                 *slog.Logger
+	// Hosts are the networks of the site's other mail servers.
+	Hosts []netip.Prefix
+	Log   *slog.Logger
 }
 
 // actionFor refuses only what is listed as spam now. Sightings show only bulk, and a remembered listing, which has no count, is too old to act on alone.
@@ -71,10 +74,10 @@ func (c Config) actionFor(r scan.Result) Action {
 func Serve(ctx context.Context, l net.Listener, c Config) error {
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	pauses, passed := keepVigil(serving), newPassed()
+	pauses, ours := keepVigil(serving), &site{networks: c.Hosts}
 	server := protocol.NewServer(
 		protocol.WithMilter(func() protocol.Milter {
-			return &session{config: c, pauses: pauses, passed: passed, message: c.Scanner.Receive()}
+			return &session{config: c, pauses: pauses, site: ours, message: c.Scanner.Receive()}
 		}),
 		protocol.WithNegotiationCallback(negotiate),
 		protocol.WithActions(protocol.OptAddHeader|protocol.OptChangeHeader),

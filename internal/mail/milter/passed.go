@@ -1,66 +1,79 @@
 package milter
 
-// This file recognises a message that comes to the milter again: from the end of the mail server's list of milters, or
-// back from a content filter. It has then got past whatever was between.
+// This file recognises a message that the site has accepted already: one that a content filter hands back, or that one
+// of its MX hosts hands to another. A refusal would bounce it, and its client is no longer the one that delivered it.
+//
+// That is told from the message and its client alone, so it holds across a restart. Only what was said of it is remembered.
 
 import (
-	"hash/maphash"
 	"net/netip"
-	"sync"
-	"time"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tallyfold.org/tallyfold/internal/mail/scan"
 )
 
-const (
-	// A message is remembered for at least passedLife, unless more than maxPassed come in that time.
-	passedLife = time.Hour
-	maxPassed  = 50_000
-)
+// behindFilter is the milter_macro_daemon_name of an smtpd that takes only mail that the site has accepted.
+const behindFilter = "ACCEPTED"
+
+// So many Received fields are read, each up to maxHopBytes. Postfix takes a message with more for a loop.
+const maxHops, maxHopBytes = 50, 2 << 10
+
+// hop is what a Received field says of the server that wrote it.
+type hop struct {
+	place
+	// program is the comment after the server's name, such as "Postfix, from userid 0".
+	program       string
+	authenticated bool
+}
+
+// place is a message's in a queue. It has no id yet while a filter before the queue has it.
+type place struct{ server, queueID string }
+
+var receivedBy = regexp.MustCompile(`(?:^|\s)by\s+(\S+)\s+\(([^)]*)\)(?:\s+with\s+(?:(\w*MTPS?A)\b|\w+))?(?:\s+id\s+(\w+))?`)
+
+func readHop(received string) (h hop) {
+	if found := receivedBy.FindStringSubmatch(strings.Clone(received[:min(len(received), maxHopBytes)])); found != nil {
+		h = hop{place: place{found[1], found[4]}, program: found[2], authenticated: found[3] != ""}
+	}
+	return h
+}
 
 // passage is one message's, through the milter.
 type passage struct {
-	// result is the value of our header, and author that of From.
-	result, author  string
-	queueID, client string
+	// result is the value of our header.
+	result string
+	// author is a hash of From, which keeps a local user from borrowing another message's result.
+	author uint64
 }
 
-// queued keeps what other milters leave as it was.
-func (p passage) queued() passage {
-	return passage{result: p.result, queueID: p.queueID, client: p.client}
+// site is what the milter knows of the mail servers that use it. It is safe for concurrent use.
+type site struct {
+	// networks are those that the operator has said they are in.
+	networks []netip.Prefix
+	// programs has what each server that has connected calls its software, by the server's name.
+	programs scan.Recent[string, string]
+	passages scan.Recent[place, passage]
 }
 
-// reinjected keeps what a content filter leaves as it was.
-func (p passage) reinjected() passage { return passage{result: p.result, author: p.author} }
-
-// passed holds hashes of the latest passages. It is safe for concurrent use.
-type passed struct {
-	seed maphash.Seed
-
-	mu           sync.Mutex
-	newer, older map[uint64]bool
-	turned       time.Time
-}
-
-func newPassed() *passed { return &passed{seed: maphash.MakeSeed()} }
-
-func (all *passed) add(p passage) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	if len(all.newer) >= 2*maxPassed || time.Since(all.turned) > passedLife {
-		all.newer, all.older, all.turned = map[uint64]bool{}, all.newer, time.Now()
+// earlierHop returns the latest of a message's hops that was within the site, if any. A stranger can write any Received field,
+// so none is believed unless the client is within the site too. host is the client's name, if the DNS has confirmed it.
+func (s *site) earlierHop(host, address string, hops []hop) hop {
+	client, _ := netip.ParseAddr(address)
+	client = client.Unmap()
+	named := slices.ContainsFunc(s.networks, func(p netip.Prefix) bool { return p.Bits() > 0 && p.Contains(client) })
+	if _, isServer := s.programs.Get(host); !isServer && !named && !client.IsLoopback() && !client.IsPrivate() {
+		return hop{}
 	}
-	all.newer[maphash.Comparable(all.seed, p.queued())] = true
-	all.newer[maphash.Comparable(all.seed, p.reinjected())] = true
-}
-
-// has says whether a message's header is one that we gave it. A stranger can copy the header and the author,
-// but cannot choose a queue id, or connect from this machine.
-func (all *passed) has(p passage) bool {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	holds := func(p passage) bool {
-		hash := maphash.Comparable(all.seed, p)
-		return all.newer[hash] || all.older[hash]
+	for _, h := range hops {
+		if program, ours := s.programs.Get(h.server); ours && h.server != "" && strings.HasPrefix(h.program, program) {
+			return h
+		}
 	}
-	client, _ := netip.ParseAddr(p.client)
-	return p.queueID != "" && holds(p.queued()) || client.IsLoopback() && holds(p.reinjected())
+	// Another host may not have connected since the milter started.
+	if at := slices.IndexFunc(hops, func(h hop) bool { return h.queueID != "" }); at >= 0 && named && !client.IsLoopback() {
+		return hops[at]
+	}
+	return hop{}
 }

@@ -1,30 +1,72 @@
 package milter
 
 import (
+	"cmp"
+	"net/netip"
 	"slices"
 	"testing"
 
 	"tallyfold.org/tallyfold/client"
 )
 
+// arrival is a message at one of a site's servers.
+type arrival struct{ server, daemon, client, queueID, message string }
+
+func (a arrival) at(t *testing.T, milter string) string {
+	port := "\x00\x19"
+	if a.client == "sendmail" {
+		a.client, port = "127.0.0.1", "\x00\x00"
+	}
+	macros := packet('D', "Cj\x00"+cmp.Or(a.server, "mx")+"\x00v\x00Postfix 3.7\x00{daemon_name}\x00"+a.daemon+"\x00")
+	connect := packet('C', "host\x004"+port+a.client+"\x00")
+	return converse(t, milter, opening, macros, connect, packets(a.message), packet('D', "Ei\x00"+a.queueID+"\x00"), packet('E', ""))
+}
+
+func received(by string) string {
+	return "Received: from a.example (unknown [192.0.2.7])\n\tby " + by + "\n\tfor <ada@relay.example>; Mon, 4 Jan 2027 21:00:00 +0000\r\n"
+}
+
 func TestOnlyAMessageThatHasPassedKeepsItsHeader(t *testing.T) {
-	const ours, replaced = "X-Tallyfold: not_popular; scheme=claim\r\n", "remove 1\nX-Tallyfold not_popular; scheme=claim\naccept"
+	const ours, kept, judged = "X-Tallyfold: not_popular; scheme=claim\r\n", "X-Tallyfold not_popular; scheme=claim\naccept", "X-Tallyfold uncounted\naccept"
+	const empty = header + "\r\n" // So that it shows if it is judged.
+	queued := received("mx (Postfix) with ESMTP id A1")
 	for name, tc := range map[string]struct{ client, queueID, message, want string }{
-		"at the end of the list": {"192.0.2.7", "A1", ours + plain, "accept"},
-		"back from a filter":     {"127.0.0.1", "B2", ours + plain, "accept"},
-		"copied by a stranger":   {"192.0.2.7", "B2", ours + plain, replaced},
-		"altered":                {"192.0.2.7", "A1", "X-Tallyfold: known\r\n" + plain, replaced},
-		"another author's":       {"127.0.0.1", "B2", ours + "From: eve@a.example\r\n\r\n" + text, replaced},
-		"beside a forged one":    {"192.0.2.7", "A1", "X-Tallyfold: known\r\n" + ours + plain, "remove 2\n" + replaced},
+		"at the end of the list": {"192.0.2.7", "A1", ours + empty, "accept"},
+		"back from a filter":     {"127.0.0.1", "B2", ours + queued + empty, "remove 1\n" + kept},
+		"back by sendmail":       {"sendmail", "B2", queued + empty, kept},
+		"copied by a stranger":   {"192.0.2.7", "B2", ours + queued + empty, "remove 1\n" + judged},
+		"altered":                {"192.0.2.7", "A1", "X-Tallyfold: known\r\n" + empty, "remove 1\n" + judged},
+		"never queued here":      {"127.0.0.1", "B2", ours + empty, "remove 1\n" + judged},
+		"another author's":       {"sendmail", "B2", ours + queued + "From: eve@a.example\r\n\r\n", "remove 1\naccept"},
+		"beside a forged one":    {"192.0.2.7", "A1", "X-Tallyfold: known\r\n" + ours + empty, "remove 2\nremove 1\n" + judged},
 	} {
 		address := serve(t, configFor(finding(client.NotPopular, "claim")))
-		send := func(client, queueID, message string) string {
-			connect := packet('C', "host\x004\x00\x19"+client+"\x00")
-			return converse(t, address, opening, connect, packets(message), packet('D', "Ei\x00"+queueID+"\x00"), packet('E', ""))
-		}
-		send("192.0.2.7", "A1", plain)
-		if got := send(tc.client, tc.queueID, tc.message); got != tc.want {
+		arrival{client: "192.0.2.7", queueID: "A1", message: plain}.at(t, address)
+		if got := (arrival{client: tc.client, queueID: tc.queueID, message: tc.message}).at(t, address); got != tc.want {
 			t.Errorf("%s: did %q, want %q", name, got, tc.want)
+		}
+	}
+}
+
+func TestAcceptedMailIsNotJudgedByAMilterThatHasJustStarted(t *testing.T) {
+	queued, backup := received("mx (Postfix) with ESMTPS id A1"), received("mx2 (Postfix) with ESMTP id A1")
+	for name, tc := range map[string]struct{ daemon, client, fields, want string }{
+		"back from a filter":          {"", "127.0.0.1", "X-Tallyfold: allowed\r\n" + queued, "remove 1\nX-Tallyfold allowed\naccept"},
+		"below the filter's own line": {"", "127.0.0.1", received("mx (mx [127.0.0.1]) (amavis) with ESMTP id x") + queued, "accept"},
+		"a local user's":              {"", "127.0.0.1", "Received: by mx (Postfix, from userid 1000)\n\tid A1; Mon\r\n", "accept"},
+		"a user's, before the queue":  {"", "127.0.0.1", received("mx (Postfix) with ESMTPSA"), "accept"},
+		"with its lines removed":      {behindFilter, "192.0.2.9", "", "accept"},
+		"from a backup host":          {"", "198.51.100.2", backup, "accept"},
+		"before the queue":            {"", "127.0.0.1", received("mx (Postfix) with ESMTP") + queued, "550"},
+		"with a forged line":          {"", "192.0.2.7", queued, "550"},
+		"fetched from elsewhere":      {"", "127.0.0.1", backup, "550"},
+	} {
+		node := listedAsSpam("stamp")
+		c := configFor(node)
+		c.Hosts = []netip.Prefix{netip.MustParsePrefix("198.51.100.0/29"), netip.MustParsePrefix("0.0.0.0/0")}
+		got := arrival{daemon: tc.daemon, client: tc.client, queueID: "B2", message: tc.fields + plain}.at(t, serve(t, c))
+		if counted := node.last.Load() != nil; got != tc.want || counted != (tc.want == "550") {
+			t.Errorf("%s: did %q, want %q; counted: %v", name, got, tc.want, counted)
 		}
 	}
 }

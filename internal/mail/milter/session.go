@@ -2,7 +2,9 @@ package milter
 
 import (
 	"fmt"
+	"hash/maphash"
 	"io"
+	"log/slog"
 	"net"
 	"strings"
 	"time"
@@ -32,13 +34,16 @@ const (
 	maxRereadBytes = 256 << 20
 )
 
+var authorSeed = maphash.MakeSeed()
+
 // session is one connection of a mail server, which brings one message after another.
 type session struct {
 	protocol.NoOpMilter
 	config Config
 	pauses *vigil
-	passed *passed
-	client string
+	site   *site
+	// host is the name of the client, and client its address.
+	host, client string
 	// local says that the mail was handed to sendmail, which Postfix shows as a connection from no port on loopback.
 	local bool
 
@@ -51,6 +56,7 @@ type session struct {
 	// result and author are the values of our header and of From. junk says that a filter's field calls it spam.
 	result, author string
 	junk           bool
+	hops           []hop
 	// outgoing says that one of the relay's own users sends it, so it is not mail that the relay has received.
 	outgoing bool
 	// addressed is when the last recipient was named. The mail server waits for that answer before it sends any text.
@@ -62,10 +68,13 @@ func (s *session) reset() {
 	s.incomingHeaders, s.headerBytes = 0, 0
 	s.blindCopies, s.result, s.author, s.junk = false, "", "", false
 	clear(s.dropped[:])
+	s.hops = nil
 }
 
-func (s *session) Connect(_, _ string, port uint16, address string, _ protocol.Modifier) (*protocol.Response, error) {
-	s.client, s.local = address, port == 0 && net.ParseIP(address).IsLoopback()
+func (s *session) Connect(host, _ string, port uint16, address string, m protocol.Modifier) (*protocol.Response, error) {
+	program, _, _ := strings.Cut(m.Get(protocol.MacroMTAVersion), " ")
+	s.site.programs.Put(m.Get(protocol.MacroMTAFQDN), program)
+	s.host, s.client, s.local = host, address, port == 0 && net.ParseIP(address).IsLoopback()
 	return protocol.RespContinue, nil
 }
 
@@ -90,6 +99,8 @@ func (s *session) Header(name, value string, m protocol.Modifier) (*protocol.Res
 		s.result = strings.TrimSpace(value)
 	case strings.EqualFold(name, "From"):
 		s.author = strings.TrimSpace(value)
+	case strings.EqualFold(name, "Received") && len(s.hops) < maxHops:
+		s.hops = append(s.hops, readHop(value))
 	case s.headerBytes+len(value) > maxSearchedBytes || known.SaysJunk(name, value):
 		s.junk = true
 	}
@@ -140,16 +151,19 @@ func (s *session) EndOfMessage(m protocol.Modifier) (*protocol.Response, error) 
 		log.Warn("rejecting a message with more Bcc fields than can be removed", "most", s.removable())
 		return protocol.RejectWithCodeAndReason(550, "5.6.0 This message has too many Bcc fields to hide; send it without them")
 	}
-	if !s.outgoing && s.incomingHeaders == 1 && s.passed.has(s.passage(m)) {
-		if !s.junk {
-			s.config.Scanner.Accepted(log, s.result)
-		}
-		return protocol.RespAccept, nil
-	}
-	if s.outgoing || s.local {
+	here := placeOf(m)
+	first, again := s.site.passages.Get(here)
+	earlier := s.site.earlierHop(s.host, s.client, s.hops)
+	switch {
+	case s.outgoing || earlier.authenticated:
 		return protocol.RespAccept, s.removeHeaders(m)
+	case again && s.incomingHeaders == 1 && s.result == first.result: // This is the end of the server's list of milters.
+		s.confirm(log, first.result)
+		return protocol.RespAccept, nil
+	case s.local || earlier.queueID != "" || m.Get(protocol.MacroDaemonName) == behindFilter:
+		return protocol.RespAccept, s.passOn(log, m, earlier.place)
 	}
-	s.message.SetQueueID(m.Get(protocol.MacroMTAFQDN), m.Get(protocol.MacroQueueId))
+	s.message.SetQueueID(here.server, here.queueID)
 	result := s.config.Scanner.Scan(log, s.message)
 	action := s.config.actionFor(result)
 	log.Info("message", "action", action, "outcome", result.String())
@@ -159,7 +173,32 @@ func (s *session) EndOfMessage(m protocol.Modifier) (*protocol.Response, error) 
 	case Defer:
 		return protocol.RejectWithCodeAndReason(451, "4.7.1 "+refusal(result)+"; try again later")
 	}
-	return protocol.RespAccept, s.replaceHeaders(m, result)
+	return protocol.RespAccept, s.replaceHeaders(m, result.String())
+}
+
+func placeOf(m protocol.Modifier) place {
+	return place{server: m.Get(protocol.MacroMTAFQDN), queueID: m.Get(protocol.MacroQueueId)}
+}
+
+// passOn gives a message that is not to be judged the header that it had at its earlier place, if it had one.
+func (s *session) passOn(log *slog.Logger, m protocol.Modifier, earlier place) error {
+	first, remembered := s.site.passages.Get(earlier)
+	switch {
+	case remembered && (!s.local || first.author == maphash.String(authorSeed, s.author)):
+		if earlier.server == placeOf(m).server { // It has got past a content filter.
+			s.confirm(log, first.result)
+		}
+		return s.replaceHeaders(m, first.result)
+	case s.incomingHeaders == 1 && !s.local: // A forged one was removed when the site took the message.
+		return s.replaceHeaders(m, s.result)
+	}
+	return s.removeHeaders(m)
+}
+
+func (s *session) confirm(log *slog.Logger, result string) {
+	if !s.junk {
+		s.config.Scanner.Accepted(log, result)
+	}
 }
 
 // refusal tells a sender enough for the postmaster to look the listing up.
@@ -167,20 +206,17 @@ func refusal(r scan.Result) string {
 	return fmt.Sprintf("This message is listed as spam (Tallyfold %s %s)", r.Scheme, r.Fingerprint)
 }
 
-func (s *session) replaceHeaders(m protocol.Modifier, r scan.Result) error {
+func (s *session) replaceHeaders(m protocol.Modifier, result string) error {
 	if err := s.removeHeaders(m); err != nil {
 		return err
 	}
-	s.result = r.String()
-	s.passed.add(s.passage(m))
-	if keepsSpace(m) {
-		return m.InsertHeader(0, scan.HeaderName, " "+s.result)
+	if here := placeOf(m); here.queueID != "" {
+		s.site.passages.Put(here, passage{result: result, author: maphash.String(authorSeed, s.author)})
 	}
-	return m.InsertHeader(0, scan.HeaderName, s.result)
-}
-
-func (s *session) passage(m protocol.Modifier) passage {
-	return passage{result: s.result, author: s.author, queueID: m.Get(protocol.MacroQueueId), client: s.client}
+	if keepsSpace(m) {
+		result = " " + result
+	}
+	return m.InsertHeader(0, scan.HeaderName, result)
 }
 
 func (s *session) removable() int { return min(maxDropped, maxRereadBytes/max(s.headerBytes, 1)) }

@@ -1,0 +1,66 @@
+//go:build mail
+
+package mail
+
+// This file tests that mail is judged once, however often it passes a mail server.
+
+import (
+	"strings"
+	"testing"
+)
+
+var pickup = []string{"-M", "pickup/unix=pickup unix n - n 1 1 pickup"}
+
+func nextHop(address string) string { return "onward:[" + strings.Replace(address, ":", "]:", 1) }
+
+func TestABackupHostsMailKeepsItsVerdict(t *testing.T) {
+	t.Parallel()
+	n, spam := start(t, "claim"), letter("watches.example", 0, pitch)
+	n.allow(0, "recipient abuse@*\n")
+	first := n.relay(0, byTheGuide(t, "--claim-action", "reject"))
+	n.listAsSpam("claim", spam)
+	first.await("reader", spam, "550 ")
+	first.await("abuse", spam, "delivered [allowed;")
+
+	o := byTheGuide(t)
+	o.settings += "myhostname = backup.example\nsmtp_generic_maps = inline:{abuse@$DOMAIN=reader@$DOMAIN}\nvirtual_transport = " + nextHop(first.smtp)
+	o.services = append(o.services, []string{"-M", "onward/unix=onward unix - - n - - smtp"})
+	backup := &relay{t: t, domain: first.domain, smtp: freeAddress(t), dir: openDir(t), milterAddress: first.milterAddress}
+	backup.startPostfix(o)
+	if reply := backup.send("abuse", spam); !strings.HasPrefix(reply, "250 ") {
+		t.Fatal(reply)
+	}
+	if got := ourHeader.FindAllString(first.collect(1)[0], -1); len(got) != 1 || !strings.Contains(got[0], "allowed;") {
+		t.Errorf("it has %q", got)
+	}
+}
+
+func TestAUsersMailIsNotJudgedBehindAContentFilter(t *testing.T) {
+	t.Parallel()
+	n, o, back, spam := start(t, "claim"), byTheGuide(t, "--claim-action", "reject"), freeAddress(t), letter("watches.example", 0, pitch)
+	o.settings += "content_filter = " + nextHop(back)
+	o.services = append(o.services, pickup, []string{"-M", "onward/unix=onward unix - - n - - smtp -o myhostname=filter.example"},
+		[]string{"-M", back + "/inet=" + back + " inet n - n - - smtpd -o content_filter="})
+	r := n.relay(0, o)
+	n.listAsSpam("claim", spam)
+	before := n.checked(0)
+	r.resubmit(putFile(t, t.TempDir(), "letter", spam))
+	if got := r.collect(1)[0]; ourHeader.MatchString(got) || n.checked(0) != before {
+		t.Errorf("it was judged:\n%s", got)
+	}
+}
+
+func TestNoWayInPassesAForgedHeaderWhileTheMilterIsDown(t *testing.T) {
+	t.Parallel()
+	o, submission, forged := byTheGuide(t), freeAddress(t), "X-Tallyfold: cleared\n"+letter("watches.example", 0, pitch)
+	o.services = append(o.services, pickup, []string{"-M", submission + "/inet=" + submission + " inet n - n - - smtpd"})
+	r := &relay{t: t, domain: "relay.example", smtp: freeAddress(t), dir: openDir(t), milterAddress: freeAddress(t)}
+	r.startPostfix(o)
+	for _, r.smtp = range []string{r.smtp, submission} {
+		r.expect("reader", forged, `delivered \[\]`)
+	}
+	r.resubmit(putFile(t, t.TempDir(), "forged", forged))
+	if got := r.collect(1)[0]; ourHeader.MatchString(got) {
+		t.Errorf("by sendmail it arrives as:\n%s", got)
+	}
+}
