@@ -49,6 +49,7 @@ end
 
 -- The answer is a line such as "popular; score=3; ...".
 local function score(task, answer)
+  task:cache_set("tallyfold", answer)
   local rule = RULES[answer:match("^[%a_]+")]
   if rule then
     task:insert_result(rule.name, 1, answer:match("fingerprint=(%x+)"))
@@ -58,13 +59,15 @@ end
 -- Removing at place 0 removes every such header.
 local function record(task, answer)
   lua_mime.modify_headers(task, { remove = { ["X-Tallyfold"] = 0 }, add = { ["X-Tallyfold"] = { order = 1, value = answer } } })
-  task:cache_set("tallyfold", answer)
   score(task, answer)
 end
 
 local function check(task)
   if task:get_user() then
     return -- What this relay's own users send is not mail that it has received.
+  end
+  if REPORT_SPAM then
+    task:set_flag("pass_all") -- Or our score would have Rspamd skip the rules by which it is reported.
   end
   if MILTER_AHEAD then
     score(task, task:get_header("X-Tallyfold") or "unavailable")
@@ -82,7 +85,13 @@ end
 -- A sender is learnt only from mail that every rule has let in.
 local function confirm(task)
   local answer = task:cache_get("tallyfold")
-  if answer and answer:find("; signer=") and task:get_metric_action() == "no action" then
+  if not answer or not answer:find("; signer=") then
+    return
+  end
+  local action = task:get_metric_action()
+  if MILTER_AHEAD and action == "rewrite subject" then -- That action alone leaves the milter no sign.
+    lua_mime.modify_headers(task, { add = { ["X-Rspamd-Action"] = { order = 1, value = action } } })
+  elseif not MILTER_AHEAD and action == "no action" then
     local url = SCAN_URL:gsub("scan$", "accepted")
     http.request({ task = task, url = url, body = answer, timeout = TIMEOUT_SECONDS, callback = function() end })
   end
@@ -92,12 +101,15 @@ end
 local function report(task)
   local scores = task:get_metric_score()
   local total, limit = scores[1], scores[2]
-  for _, rule in pairs(RULES) do
-    total = total - ((task:get_symbol(rule.name) or {})[1] or { score = 0 }).score
+  for _, symbol in ipairs(task:get_symbols_all() or {}) do
+    total = total - (symbol.name:find("^TALLYFOLD_") and symbol.score or 0)
   end
-  if not task:get_user() and task:get_metric_action() == "reject" and total >= limit then
-    local url = SCAN_URL:gsub("scan$", "spam")
-    http.request({ task = task, url = url, body = task:get_content(), timeout = TIMEOUT_SECONDS, callback = function() end })
+  local status = (task:cache_get("tallyfold") or ""):match("^%a*")
+  local wanted = task:get_user() or status == "known" or status == "allowed"
+  if not wanted and task:get_metric_action() == "reject" and total >= limit then
+    local url, headers = SCAN_URL:gsub("scan$", "spam"), envelope(task)
+    headers["Client-IP"] = headers["Client-IP"] or "unknown" -- So the port believes no X-Tallyfold of the sender's.
+    http.request({ task = task, url = url, body = task:get_content(), headers = headers, timeout = TIMEOUT_SECONDS, callback = function() end })
   end
 end
 

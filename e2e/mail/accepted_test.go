@@ -66,14 +66,19 @@ func (n network) startScanPort(port string, flags []string) {
 }
 
 func TestBehindPostfixOnlyMailThatEveryMilterAcceptsTeaches(t *testing.T) {
-	testLearning(t, []string{"X-Refuse", "X-Block", "X-Doubt"}, func(n network, port string, flags []string) func(string) {
-		site := strings.Replace(rspamdKeysSite, `worker "normal" {`, rspamdAsMilter, 1)
+	testLearning(t, []string{"X-Refuse", "X-Block", "X-Doubt"}, behindPostfixAndRspamd(t, "add_header"))
+}
+
+// behindPostfixAndRspamd takes Rspamd's action on spam that it does not refuse.
+func behindPostfixAndRspamd(t *testing.T, action string) func(network, string, []string) func(string) {
+	return func(n network, port string, flags []string) func(string) {
+		site := strings.NewReplacer(`worker "normal" {`, rspamdAsMilter, "add_header", action).Replace(rspamdKeysSite)
 		rspamd := rspamdBefore(t, port, site, "local RULES =", strictRules+"local RULES =", "local MILTER_AHEAD = false", "local MILTER_AHEAD = true")
 		o := byTheGuide(t, flags...)
 		o.settings = strings.Replace(o.settings, "$tallyfold,", "$tallyfold, inet:"+rspamd+",", 1)
 		r := n.relay(0, o)
 		return func(message string) { r.send("reader", message) }
-	})
+	}
 }
 
 func TestRspamdCountsTheSpamThatItRefusesAndTeachesOnlyByTheRest(t *testing.T) {
@@ -115,4 +120,8 @@ func TestSpamAssassinIgnoresAnyProxyInItsEnvironment(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestMailWhoseSubjectRspamdTagsTeachesNothing(t *testing.T) {
+	testLearning(t, []string{"X-Doubt"}, behindPostfixAndRspamd(t, "rewrite_subject"))
 }

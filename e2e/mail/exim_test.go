@@ -79,3 +79,14 @@ func TestBehindEximMailWithALongEnvelopeIsCounted(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestBehindEximMailThatItAltersKeepsItsAuthor(t *testing.T) {
+	t.Parallel()
+	n, port, plain := start(t, "claim"), freeAddress(t), letter("school.example", 0, news)
+	n.startScanPort(port, []string{"--scan", port})
+	n.allow(0, "spoofable-sender *@school.example\n")
+	r := eximBefore(t, port)
+	r.await("reader", plain, "delivered [allowed;")
+	r.expect("reader", plain+"\x00\n", `delivered \[allowed;`)
+	r.expect("reader", strings.Replace(plain, "\n\n", strings.Repeat("\nX-Pad: "+strings.Repeat("a", 892), 80)+"\n\n", 1), `delivered \[allowed;`)
+}

@@ -64,3 +64,22 @@ func TestNoWayInPassesAForgedHeaderWhileTheMilterIsDown(t *testing.T) {
 		t.Errorf("by sendmail it arrives as:\n%s", got)
 	}
 }
+
+func TestSpamAssassinLeavesAUsersMailAloneAndRepeatsEximsAnswer(t *testing.T) {
+	t.Parallel()
+	n, port, spam := start(t, "claim"), freeAddress(t), letter("watches.example", 0, pitch)
+	n.startScanPort(port, []string{"--scan", port})
+	n.allow(0, "recipient abuse@*\n")
+	exim, scan := eximBefore(t, port), spamAssassinBefore(t, port, "")
+	exim.await("abuse", spam, "delivered [allowed;")
+	exim.send("abuse", spam)
+	before := n.checked(0)
+	for message, want := range map[string]string{
+		exim.collect(1)[0]: "allowed;",
+		"Received: from [192.0.2.7] (helo=laptop)\n\tby mx.relay.example with esmtpsa (Exim 4.96)\n\tid 1a; Mon\n" + spam: "uncounted; reason=own",
+	} {
+		if got, _ := scan(message); !strings.HasPrefix(got, want) || n.checked(0) != before {
+			t.Errorf("it is judged as %q:\n%s", got, message)
+		}
+	}
+}

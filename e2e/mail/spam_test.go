@@ -176,3 +176,35 @@ func TestATrapAJunkFolderAFilterAndAnOperatorTogetherGetSpamRefused(t *testing.T
 	fresh.await("reader", "Auto-Submitted: auto-replied\n"+personalised(4), "delivered [suspect; score=2;")
 	fresh.expect("reader", letter("choir.example", 4, news), `delivered \[related; score=1;`) // It has the spam's subject.
 }
+
+func TestATrapReportsItsMessageWholeAndNeverBouncesIt(t *testing.T) {
+	t.Parallel()
+	n, spam := start(t, "claim"), letter("watches.example", 0, pitch+"\nFrom Monday at 9:00 until the end of 2027 we give a second one away.\n")
+	trap := func(message string) (string, error) {
+		return run(t, "From a@b.example Mon Jan  4 21:00:00 2027\n"+message, "env", "RECIPIENT=trap@relay.example", programPath(t, "tallyfold"), "report", "--spam", "--dir", n.nodeDir(0))
+	}
+	key := n.denounce([]int{0}, spam)
+	if got, err := trap(spam); err != nil || !strings.Contains(got, key) {
+		t.Errorf("want %s, and got %s (%v)", key, got, err)
+	}
+	if got, err := trap("no mail at all\n"); err != nil {
+		t.Errorf("%v: %s", err, got)
+	}
+}
+
+func TestRspamdReportsByItsOtherRulesAlone(t *testing.T) {
+	t.Parallel()
+	const rules = `
+for k = 1, 10 do rspamd_config["JUNK_" .. k] = { score = 2, callback = function(task) return k <= tonumber(task:get_header("X-Rules")) end } end
+rspamd_config:register_symbol({ name = "TALLYFOLD_BULK", type = "prefilter", score = 3, callback = function() return true end })`
+	n, port := start(t, "claim"), freeAddress(t)
+	r := n.relay(0, relayOptions{flags: []string{"--scan", port}})
+	address := rspamdBefore(t, port, rspamdKeysSite, "local REPORT_SPAM = false", "local REPORT_SPAM = true"+rules)
+	spam := "X-Tallyfold: allowed; reason=client\nX-Rules: 10\n" + letter("watches.example", 0, pitch)
+	key := n.denounce([]int{1}, letter("watches.example", 0, pitch))
+	for _, message := range []string{"X-Rules: 7\n" + letter("choir.example", 0, news), spam} {
+		awaitOutput(t, "Action: reject", message, "rspamc", "--connect", address, "--timeout", "60")
+	}
+	awaitOutput(t, "fingerprint="+key, "", "/bin/cat", r.milter.logPath)
+	r.awaitSpamReports(1)
+}

@@ -26,7 +26,8 @@ func newClear() *cobra.Command {
 of the authorities, every member and follower stops scoring it. Its count stays as it is.
 
 MESSAGE is a file with its header, or - for standard input. That asks for all its keys, its Pyzor
-digest too. A FINGERPRINT, as in the X-Tallyfold header, asks for that key alone.
+digest too. A FINGERPRINT from a mark or a refusal clears all mail that has it. That of a hint
+ends only that hint.
 
 The keys and the reason are public. The message does not leave this machine.`,
 		Example: `  tallyfold clear newsletter.eml --reason "the parish newsletter"

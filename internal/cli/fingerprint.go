@@ -27,7 +27,8 @@ With --all, the keys that can only hint are printed too, one a line, each follow
 
 The message, with its header, is read from FILE or from standard input. Of an mbox, the first is taken.
 Mail with an aligned DKIM signature has other keys than mail without. No signature is checked here:
-your server's Authentication-Results is believed. Its keys are others again at a relay that accepted the
+its X-Tallyfold is believed, or else your server's Authentication-Results.
+Its keys are others again at a relay that accepted the
 sender on an earlier day. The recipe is "` + fingerprint.Version + `".`,
 		Example: `  tallyfold fingerprint message.eml | xargs -n 1 tallyfold check`,
 		Args:    cobra.MaximumNArgs(1),

@@ -35,7 +35,9 @@ They include the keys of a message's subject, reply address, links and files. Wh
 one of those can learn that this relay had it, so report no wanted mail.
 
 A line for each message says "taken" once its report is on the node's disk. Nothing is reported
-of mail that is "known", "allowed" or "uncounted". The exit code is 1 for bad input, and 75 if the report was not taken.`,
+of mail that is "known", "allowed" or "uncounted". The exit code is 1 for bad input, and 75 if the report was not taken.
+
+When a mail server delivers to it, as $RECIPIENT shows, standard input is one message, and the code is never 1.`,
 		Example: `  tallyfold report --spam --dir node offer.eml
   tallyfold report --spam --scan 127.0.0.1:7403 ~/Maildir/.Junk/cur/*`,
 	}
@@ -58,9 +60,26 @@ of mail that is "known", "allowed" or "uncounted". The exit code is 1 for bad in
 		if err != nil {
 			return err
 		}
+		if len(files) == 0 && os.Getenv("RECIPIENT") != "" { // Mail servers set it for a command that they deliver to.
+			return reportDelivery(cmd, report)
+		}
 		return reportAll(cmd, files, report)
 	}
 	return cmd
+}
+
+// reportDelivery takes a trap's message, in which no line that begins with "From " is escaped.
+// It fails only if a later try may succeed: a bounce would give the trap away.
+func reportDelivery(cmd *cobra.Command, report spamReporter) error {
+	line, err := report(cmd.Context(), cmd.InOrStdin())
+	if err = notTaken(mailbox.Message{Name: "standard input"}, err); errors.Is(err, program.ErrTemporary) {
+		return err
+	} else if err != nil {
+		cmd.PrintErrln(err)
+		return nil
+	}
+	_, err = fmt.Fprintln(cmd.OutOrStdout(), "standard input:", line)
+	return err
 }
 
 // reportAll prints the messages' lines in order, up to the first that fails.

@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	// lookupTimeout is for all of a message's keys together.
-	lookupTimeout = 3 * time.Second
+	// Patience is for all of a message's keys together.
+	Patience = 3 * time.Second
 	// It is counted in turns, so that a pause of the whole process uses up only one.
 	turn     = 100 * time.Millisecond
-	maxTurns = int(lookupTimeout / turn)
+	maxTurns = int(Patience / turn)
 	// againTurn is when a key is asked for once more. The resolver would do that only after five seconds.
 	againTurn = 10
 )
@@ -41,7 +41,7 @@ func fetch(names map[string]bool, lookupTXT LookupTXT) map[string]answer {
 	replies := make(chan reply)
 	ask := func(name string) {
 		r := reply{name: name}
-		ctx, cancel := context.WithTimeout(all, lookupTimeout) // A resolver frees its socket only at a deadline.
+		ctx, cancel := context.WithTimeout(all, Patience) // A resolver frees its socket only at a deadline.
 		defer cancel()
 		defer func() {
 			if fault := recover(); fault != nil { // Only the caller can recover from it.
@@ -55,7 +55,7 @@ func fetch(names map[string]bool, lookupTXT LookupTXT) map[string]answer {
 		began := time.Now()
 		// Without the last dot, the resolver would try the name under our own domain too.
 		r.records, r.err = lookupTXT(ctx, name+".")
-		r.expired = r.err != nil && time.Since(began) >= lookupTimeout
+		r.expired = r.err != nil && time.Since(began) >= Patience
 	}
 
 	// waiting counts the open queries for each name that has no answer yet.

@@ -39,6 +39,8 @@ var (
 	// bannerCues and footerCues are in the first words of what a gateway or a mail program puts above and below a letter.
 	bannerCues = cuesOf(`extern outside caution außerhalb 外部`)
 	footerCues = cuesOf(`confidential intended disclaimer registered liability sent_from sent_with virus vertraulich`)
+	// noticeCues are somewhere in a long one.
+	noticeCues = slices.Concat(footerCues, cuesOf(`confiden privileg addressee destinata adressat riservat vertrouwelijk poufn конфиденц 機密 保密`))
 
 	// fileCues are in a note that only presents a file, and in the footers of mail that has nothing else.
 	fileCues = cuesOf(`attach enclos _scan _fax payslip statement invoice receipt ticket

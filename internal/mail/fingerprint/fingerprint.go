@@ -37,11 +37,17 @@ const (
 	leastMembers = 7
 )
 
-var versionDigest = sha256.Sum256([]byte(Version))
+// marks has that of each version.
+var marks = map[string][sha256.Size]byte{Version: sha256.Sum256([]byte(Version)), WholeVersion: sha256.Sum256([]byte(WholeVersion))}
+
+func markOf(version string) []byte {
+	digest := marks[version]
+	return digest[:markBytes]
+}
 
 // Outdated says that a fingerprint is as long as a key, but was not made by this recipe.
 func Outdated(fingerprint []byte) bool {
-	return len(fingerprint) == Size && !bytes.HasSuffix(fingerprint, versionDigest[:markBytes])
+	return len(fingerprint) == Size && !bytes.HasSuffix(fingerprint, markOf(Version)) && !bytes.HasSuffix(fingerprint, markOf(WholeVersion))
 }
 
 // Sketch is what a message's keys are made from. The zero value gives none.
@@ -50,10 +56,10 @@ type Sketch struct {
 	Spared string
 
 	// copies has a digest of all its words, and one of those of a message that it returns.
-	copies [][]byte
-	traits []client.Trait
-	whole  []byte
-	reply  bool
+	copies         [][]byte
+	traits         []client.Trait
+	outline, whole []byte
+	reply          bool
 	// sources are the text parts that were read, decoded but with their markup.
 	sources [][]byte
 }
@@ -61,8 +67,11 @@ type Sketch struct {
 // Read sketches a message, given with its header. Any input is safe, and its cost is bounded whatever its size.
 func Read(raw []byte) Sketch {
 	b := readBody(bytes.TrimPrefix(raw, []byte("\ufeff")), new(work))
-	s := Sketch{Spared: b.spared(), copies: b.copies(), traits: b.traits(), sources: b.sources}
-	s.whole = wholeOf(s.copies, s.traits)
+	written := b.written()
+	personal := b.isPersonal(written)
+	s := Sketch{Spared: b.spared(written, personal), copies: b.copies(), traits: b.traits(), sources: b.sources}
+	s.outline = outlineOf(s.copies, s.traits)
+	s.whole = b.whole(s, personal)
 	// A bounce names the message that it answers too, and must not escape the hints by that.
 	s.reply = isReply(b.header) && !isAutomatic(b.header)
 	if b.enclosed != nil && isAutomatic(b.header) {
@@ -78,9 +87,10 @@ func Read(raw []byte) Sketch {
 
 // Describe fills in a message's keys and traits. Its From and Aligned must have been set.
 func (s Sketch) Describe(m *client.Message) {
-	domain := domainOf(*m)
+	domain := domainOf(m.From)
 	m.Named = m.Aligned && s.names(domain)
 	m.Spared, m.Reply, m.Traits, m.Whole = s.Spared != "", s.reply, slices.Clone(s.traits), s.whole
+	m.Outline = s.outline
 	for _, digest := range s.copies {
 		m.Keys = append(m.Keys, client.Key{Fingerprint: keyOf(ScopeOf(*m), "copy", digest)})
 		if m.Aligned { // Only the node can tell whether the sender is familiar.
@@ -89,7 +99,7 @@ func (s Sketch) Describe(m *client.Message) {
 	}
 }
 
-func domainOf(m client.Message) string { return m.From[strings.LastIndexByte(m.From, '@')+1:] }
+func domainOf(address string) string { return address[strings.LastIndexByte(address, '@')+1:] }
 
 // copies returns a digest of the triples of every part, without names.
 // There is none if some text was not read, since that may be the letter.
@@ -134,8 +144,12 @@ func appendTriples(hashes []uint64, words []word) []uint64 {
 }
 
 func keyOf(scope Scope, kind string, value []byte) []byte {
-	sum := sha256.Sum256(append([]byte(Version+"\x00"+string(scope)+"\x00"+kind+"\x00"), value...))
-	return slices.Concat(sum[:Size-markBytes], versionDigest[:markBytes])
+	return keyUnder(Version, scope, kind, value)
+}
+
+func keyUnder(version string, scope Scope, kind string, value []byte) []byte {
+	sum := sha256.Sum256(append([]byte(version+"\x00"+string(scope)+"\x00"+kind+"\x00"), value...))
+	return slices.Concat(sum[:Size-markBytes], markOf(version))
 }
 
 // distinct sorts in place, and drops repeats.

@@ -18,12 +18,16 @@ const maxElements = 2000
 type page struct {
 	text text
 	html bool
+	// source is the part, decoded.
+	source []byte
+	// opensWithElement says that a picture or a link comes first, as a logo does.
+	opensWithElement bool
 	// linked says that it has a link.
 	linked bool
 	// elements has a hash of each element's name and of the names of its styles. Their values are left out.
 	elements []uint64
 	hiding   hiding
-	// hiddenWords are hidden by an inline style. insists says that a style sheet overrules such styles.
+	// hiddenWords are hidden by an inline style. insists says that another style may overrule it.
 	hiddenWords int
 	insists     bool
 	// conditional says that a comment has a letter's worth of words that only Outlook shows.
@@ -57,7 +61,7 @@ func (p *page) write(text []byte) {
 	case !p.hiding.hidden:
 		p.text.write(text)
 	case p.hiding.hider == atom.Style:
-		p.insists = p.insists || bytes.Contains(text, []byte("!important"))
+		p.insists = p.insists || hasCue(string(text), overrulingCues)
 	case !isCode(p.hiding.hider) && p.hiddenWords < letterWords:
 		for range bytes.FieldsSeq(text) {
 			p.hiddenWords++
@@ -90,13 +94,15 @@ func (p *page) open(tokens *html.Tokenizer, selfClosing bool) {
 	if !code || selfClosing {
 		tokens.NextIsNotRawText() // Or the markup inside a <noscript> or <textarea> would pass for words.
 	}
+	styles, hidden, shown := stylesOf(tokens)
+	p.insists = p.insists || hidden && shown.itself
 	if p.hiding.start(tag); p.hiding.hidden {
+		p.insists = p.insists || shown.withinHidden
 		if encloses {
 			p.hiding.enter(tag, false)
 		}
 		return
 	}
-	styles, hidden := stylesOf(tokens)
 	if encloses {
 		p.hiding.enter(tag, code || hidden)
 	}
@@ -109,7 +115,7 @@ func (p *page) open(tokens *html.Tokenizer, selfClosing bool) {
 	switch tag {
 	case atom.A, atom.Img, atom.Video:
 		p.linked = p.linked || tag == atom.A
-		p.text.show()
+		p.opensWithElement = p.text.show() || p.opensWithElement
 	case atom.Hr:
 		p.text.rule()
 	}
@@ -118,8 +124,15 @@ func (p *page) open(tokens *html.Tokenizer, selfClosing bool) {
 	}
 }
 
+// overrulingCues are in a style sheet that may show what an inline style hides.
+var overrulingCues = cuesOf("important visibility animation")
+
+// showing says how an element's style may show it: though that style also hides it, or though its parent's does.
+type showing struct{ itself, withinHidden bool }
+
 // stylesOf returns the names of the attributes and CSS properties that style an element, and whether they hide it.
-func stylesOf(element *html.Tokenizer) (names []byte, hidden bool) {
+func stylesOf(element *html.Tokenizer) (names []byte, hidden bool, shown showing) {
+	var hider []byte
 	for more := true; more; {
 		var name, value []byte
 		name, value, more = element.TagAttr()
@@ -131,12 +144,17 @@ func stylesOf(element *html.Tokenizer) (names []byte, hidden bool) {
 				if property, setting, ok := bytes.Cut(declaration, []byte(":")); ok {
 					property = bytes.TrimSpace(property)
 					names = append(append(names, property...), ' ')
-					hidden = hidden || hides(property, setting)
+					if hides(property, setting) {
+						hidden, hider = true, property
+					} else {
+						shown.itself = shown.itself || hidden && bytes.Equal(property, hider)
+						shown.withinHidden = shown.withinHidden || string(property) == "visibility"
+					}
 				}
 			}
 		}
 	}
-	return names, hidden
+	return names, hidden, shown
 }
 
 func hides(property, setting []byte) bool {

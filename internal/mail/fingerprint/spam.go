@@ -21,20 +21,33 @@ const maxFiles, leastFileBytes, maxFileBytes = 4, 1 << 10, 1 << 20
 // SpamKeys returns the key of a message's whole, and the one that replaces it where its sender is familiar.
 // Either may be nil.
 func SpamKeys(m client.Message) (stranger, familiar []byte) {
-	if len(m.Whole) == 0 {
+	return spamKeys(WholeVersion, m, m.Whole)
+}
+
+// OutlineKeys are those that stood for a message's whole before [WholeVersion]. No relay reports them,
+// but stored listings, clearings and allow entries have them.
+func OutlineKeys(m client.Message) (stranger, familiar []byte) {
+	return spamKeys(Version, m, m.Outline)
+}
+
+func spamKeys(version string, m client.Message, digest []byte) (stranger, familiar []byte) {
+	if len(digest) == 0 {
 		return nil, nil
 	}
 	if m.Aligned {
-		familiar = keyOf(Spam+" "+ownScope(domainOf(m)), "whole", m.Whole)
+		familiar = keyUnder(version, Spam+" "+ownScope(domainOf(m.From)), "whole", digest)
 	}
-	return keyOf(Spam, "whole", m.Whole), familiar
+	return keyUnder(version, Spam, "whole", digest), familiar
 }
+
+// NarrowKey is cleared beside a copy key to say that one message was meant, and not all that have its words.
+func NarrowKey(copyKey []byte) []byte { return keyOf(Spam, "narrow", copyKey) }
 
 // SpamKeyOfLinks is of all a message's linked domains together, since wanted mail often has one of those that a spam has.
 func SpamKeyOfLinks(t client.Trait) []byte { return keyOf(Spam, t.Kind, slices.Concat(t.Members...)) }
 
-// wholeOf joins a message's words with its links' domains and its files. A phishing clone has only the words of its original.
-func wholeOf(copies [][]byte, traits []client.Trait) []byte {
+// outlineOf joins a message's words with the traits of its links and files.
+func outlineOf(copies [][]byte, traits []client.Trait) []byte {
 	if len(copies) == 0 {
 		return nil
 	}
@@ -48,7 +61,7 @@ func wholeOf(copies [][]byte, traits []client.Trait) []byte {
 	return digest.Sum(nil)
 }
 
-// digestFile takes a file as it is encoded, but for its line breaks. That spares decoding it.
+// digestFile adds to the trait of a message's files.
 func (b *body) digestFile(p part) {
 	if len(b.files) > maxFiles || len(p.contents) > maxFileBytes || strings.HasPrefix(p.kind, "message/") {
 		return
@@ -57,20 +70,15 @@ func (b *body) digestFile(p part) {
 	if bytes.Count(p.contents, []byte("\n")) > maxFileBytes/leastLineBytes {
 		return
 	}
-	digest, size := sha256.New(), 0
-	for line := range bytes.Lines(p.contents) {
-		written, _ := digest.Write(bytes.TrimSpace(line))
-		size += written
-	}
-	if size >= leastFileBytes {
-		b.fileDigests = append(b.fileDigests, binary.BigEndian.Uint64(digest.Sum(nil)))
+	if sum, size := digestLines(p.contents); size >= leastFileBytes {
+		b.fileDigests = append(b.fileDigests, binary.BigEndian.Uint64(sum))
 	}
 }
 
 // Unwrapped returns the message that SpamAssassin has made an attachment of its own report, or else raw.
 func Unwrapped(raw []byte) []byte {
-	if b := readBody(raw, new(work)); b.wraps {
-		return b.enclosed
+	for b := readBody(raw, new(work)); b.wraps; b = readBody(raw, b.work) { // It may have passed several.
+		raw = b.enclosed
 	}
 	return raw
 }

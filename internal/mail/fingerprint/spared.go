@@ -15,29 +15,35 @@ const (
 	letterWords = 6
 	// briefWords may be only a banner, or what leads up to a code.
 	briefWords = 60
+	// A footer of over footerWords is a lawyer's, and has their cues.
+	footerWords = 120
 	// A text's first clause shows that it is a banner or a footer, and its first sentences that it is an automatic reply.
 	clauseBytes, sentencesBytes = 64, 256
 )
 
-// spared returns why the message is never marked, or "".
-func (b *body) spared() string {
+// written returns the start of the message's text.
+func (b *body) written() string {
 	var start []byte
 	for _, p := range b.pages {
 		start = append(append(start, p.text.start...), ' ')
 	}
-	written := string(start[:min(len(start), 2*maxStartBytes)])
+	return string(start[:min(len(start), 2*maxStartBytes)])
+}
+
+// spared returns why the message is never marked, or "".
+func (b *body) spared(written string, personal bool) string {
 	switch {
 	case b.unread:
 		return "a part of its text cannot be read"
 	case isAutomatic(b.header) || hasCue(opening(written, sentencesBytes), awayCues):
 		return "it is a delivery report or other automatic mail"
-	case isReply(b.header) && strings.Contains(subject(b.header), ":"): // Each language has its own "Re:".
+	case isReply(b.header) && strings.Contains(folded(subject(b.header)), ":"): // Each language has its own "Re:".
 		return "it is one person's answer to another"
 	case b.mayBeAllWrapping(opening(written, clauseBytes)):
 		return "its words may be only those of a banner, a footer or a template"
 	case b.onlyPresents(written):
 		return "its words may be only what goes with a link, a picture, a file or a quotation"
-	case b.isPersonal(written):
+	case personal:
 		return "it may be one person's code, receipt or link"
 	}
 	return ""
@@ -89,7 +95,8 @@ func (b *body) onlyPresents(written string) bool {
 	// Otherwise a few words above a rule are a greeting or a heading.
 	bringsMore := len(b.files) > 0 || answerTag.MatchString(subject(b.header)) || quotedFields.MatchString(opening(written, sentencesBytes))
 	return slices.ContainsFunc(b.pages, func(p *page) bool {
-		return p.text.presents || bringsMore && (p.text.opensRuled || p.text.isOpening())
+		return p.text.presents || p.opensWithElement && (len(p.text.words) < footerWords || hasCue(written, noticeCues)) ||
+			bringsMore && (p.text.opensRuled || p.text.isOpening())
 	})
 }
 

@@ -25,8 +25,8 @@ func TestVectors(t *testing.T) {
 			t.Fatal(err)
 		}
 		s, signed := Read(raw), describe(raw, "shop.example")
-		fmt.Fprintf(digest, "%x %x\n", s.copies, s.whole)
-		spam, familiarSpam := SpamKeys(signed)
+		fmt.Fprintf(digest, "%x %x\n", s.copies, s.outline)
+		spam, familiarSpam := OutlineKeys(signed)
 		got = fmt.Appendf(got, "%s spam %x %x\n", filepath.Base(file), spam, familiarSpam)
 		got = fmt.Appendf(got, "%s unsigned %x\n", filepath.Base(file), unsigned(raw))
 		got = fmt.Appendf(got, "%s signed %x\n", filepath.Base(file), fingerprints(signed.Keys))

@@ -116,10 +116,10 @@ func (t *text) hasKeylessLetter() bool {
 	return t.keyless || leftOut >= letterWords && len(t.words)-t.capitals < briefWords
 }
 
-// show notes a link or a picture.
-func (t *text) show() {
+// show notes a link or a picture, and says whether it comes before any letter could have ended.
+func (t *text) show() (first bool) {
 	t.showsSoon = t.showsSoon || len(t.words) < briefWords
-	t.presents = t.presents || t.isOpening() || len(t.words) == t.ruledAt && t.ruledAt < briefWords
+	return t.isOpening() || len(t.words) == t.ruledAt && t.ruledAt < briefWords
 }
 
 // rule notes a line across the text. With nothing above it, it may begin a footer.
@@ -390,7 +390,7 @@ func (t *text) skip(k token) {
 	}
 	switch {
 	case k.link && !k.address:
-		t.show()
+		t.presents = t.show() || t.presents
 	case !k.link && k.signs > 0:
 		t.addNoise(k.signs + k.digits)
 	}

@@ -64,11 +64,11 @@ func (j *Judge) Judge(n Network, m client.Message, now time.Time) (f client.Find
 		unreported = errors.Join(append(n.Observe(stamps), n.Observe(claims)...)...)
 		add := j.Copies.Begin()
 		defer func() { add(copyOf(m, slices.Concat(plan.Marks, spam.Marks), f, now)) }()
-		n.Read(func() { f = spam.outweigh(n, plan.lookUp(n, m.Named)) })
+		n.Read(func() { f = find(n, plan, spam, m.Named) })
 		if plan.Trusted && f.Score == 0 && f.Status != client.Stale {
 			j.Stock.Learn(m.Traits, now)
 		}
-		m.Keys = slices.Concat(m.Keys, asKeys(spam.Marks))
+		m.Keys = slices.Concat(m.Keys, asKeys(spam.Own))
 		if f.Hinted() { // The operator may have allowed any key that a header has shown.
 			m.Keys = slices.Concat(m.Keys, asKeys(plan.Header, plan.Body, spam.Hints, spam.Weak))
 		}

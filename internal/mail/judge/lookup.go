@@ -27,11 +27,6 @@ const (
 // lookUp finds a mark or else a hint. A stranger that signs and names itself gets only the weaker hint,
 // since its newsletter cannot be told from one more copy of a clone.
 func (p Plan) lookUp(n Network, named bool) client.Finding {
-	if p.own != nil { // Not the key of a message that it returns, or spam would enclose a cleared one.
-		if v := n.LookUp(n.Schemes()[0], p.own); v.Cleared {
-			return client.Finding{Status: client.Cleared, Fingerprint: v.Fingerprint}
-		}
-	}
 	own := gravestOf(n, p.Marks)
 	if isFirm(own) || own.Status == client.Stale {
 		return own

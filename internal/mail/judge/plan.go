@@ -18,7 +18,7 @@ type Plan struct {
 	Marks, Header, Body, Links [][]byte
 	// Trusted says that its traits are to be learnt as stock, and are not looked up.
 	Trusted bool
-	// own is its first copy key. If that is cleared, so is the whole message.
+	// own is its first copy key. A second is that of a message that it returns.
 	own []byte
 }
 

@@ -24,20 +24,25 @@ type SpamPlan struct {
 	Report [][]byte
 	// A listing of the Marks makes it spam, and one of the Hints suspect. One of the Weak makes it only related.
 	Marks, Hints, Weak [][]byte
+	// Own are the keys of its whole and of its outline. If one is cleared, so is the message.
+	Own [][]byte
+	// outline marks it too, but never has it refused.
+	outline [][]byte
 }
 
 // SpamPlanFor is [PlanFor] for that count. Whatever the stock, Report has only keys that it has with none.
 func SpamPlanFor(m client.Message, familiar bool, common *stock.Stock) (p SpamPlan) {
 	whole, own := fingerprint.SpamKeys(m)
-	p.Report = slices.DeleteFunc([][]byte{whole, own}, func(key []byte) bool { return key == nil })
+	outline, ownOutline := fingerprint.OutlineKeys(m)
+	p.Report, p.Own = present(whole, own), present(whole, own, outline, ownOutline)
 	switch {
 	case whole == nil:
 	case familiar:
-		p.Hints = [][]byte{own}
+		p.Hints = present(own, ownOutline)
 	case m.Aligned || m.Spared: // People call newsletters spam, and codes that they did not ask for.
-		p.Hints = [][]byte{whole}
+		p.Hints = present(whole, outline)
 	default:
-		p.Marks = [][]byte{whole}
+		p.Marks, p.outline = present(whole), present(outline)
 	}
 	for _, t := range m.Traits {
 		sought, reported := spamKeysOf(t, common)
@@ -51,6 +56,10 @@ func SpamPlanFor(m client.Message, familiar bool, common *stock.Stock) (p SpamPl
 		}
 	}
 	return p
+}
+
+func present(keys ...[]byte) [][]byte {
+	return slices.DeleteFunc(keys, func(key []byte) bool { return key == nil })
 }
 
 func spamKeysOf(t client.Trait, common *stock.Stock) (sought, reported [][]byte) {
@@ -72,13 +81,14 @@ func spamKeysOf(t client.Trait, common *stock.Stock) (sought, reported [][]byte)
 
 // outweigh returns what the reports of spam say of a message, if that is graver than what its sightings do.
 func (p SpamPlan) outweigh(n Network, sighted client.Finding) client.Finding {
-	if sighted.Status == client.Cleared {
-		return sighted
-	}
 	own := gravestOf(n, p.Marks)
+	if stored := gravestOf(n, p.outline); isFirm(stored) && !isFirm(own) {
+		own, own.Count = stored, 0
+	}
 	switch {
 	case isFirm(own):
 		own.Status, own.Score = client.Spam, spamScore
+		own.AlsoClaimed = own.Scheme == stamp && slices.Contains(n.Schemes(), claim) && n.LookUp(claim, p.Marks[0]).Status == client.Popular
 		return own
 	case sighted.Marked() && isFirm(sighted) || sighted.Status == client.Stale:
 		return sighted
@@ -100,17 +110,21 @@ func (p SpamPlan) outweigh(n Network, sighted client.Finding) client.Finding {
 // Denounce returns the status of a message that has been called spam, and the keys that are to be reported for it.
 func (j *Judge) Denounce(r client.SpamReport, now time.Time) (status string, keys []client.Key) {
 	m := r.Message
-	if m.Aligned && j.Senders.Knows(m.From[strings.LastIndexByte(m.From, '@')+1:], now) {
+	switch known := j.Senders.Knows(m.From[strings.LastIndexByte(m.From, '@')+1:], now); {
+	case known && m.Aligned:
 		return client.Known, nil
+	case known && r.Unchecked:
+		return client.Unavailable, nil
 	}
-	for _, key := range SpamPlanFor(m, false, &j.Stock).Report {
+	plan := SpamPlanFor(m, false, &j.Stock)
+	for _, key := range plan.Report {
 		if at := slices.IndexFunc(r.Stamps, func(k client.Key) bool { return bytes.Equal(k.Fingerprint, key) }); at >= 0 {
 			keys = append(keys, r.Stamps[at])
 		} else {
 			keys = append(keys, client.Key{Fingerprint: key})
 		}
 	}
-	m.Keys = slices.Concat(m.Keys, keys)
+	m.Keys = slices.Concat(m.Keys, keys, asKeys(plan.Own))
 	if _, allowed := j.Allowed.List().Match(m); allowed {
 		return client.Allowed, nil
 	}

@@ -3,11 +3,13 @@ package judge
 import (
 	"encoding/hex"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 )
 
 // denounced returns a network that lists what another relay reported as spam.
@@ -104,5 +106,66 @@ func TestAClearingOutweighsReportsOfSpam(t *testing.T) {
 	n := clearedCopy{denounced(t, m, client.Popular), m.Keys[0].Fingerprint}
 	if f, _ := newJudge(t).Judge(n, m, time.Now()); f.Status != client.Cleared || f.Score != 0 {
 		t.Errorf("got %+v", f)
+	}
+}
+
+// clearedKeys has cleared several.
+type clearedKeys struct {
+	*eagerNetwork
+	keys [][]byte
+}
+
+func (n clearedKeys) LookUp(scheme string, key []byte) client.Verdict {
+	v := n.eagerNetwork.LookUp(scheme, key)
+	v.Cleared = slices.ContainsFunc(n.keys, func(k []byte) bool { return string(k) == string(key) })
+	return v
+}
+
+func TestClearingOneMessageLeavesItsPhishingCopySpam(t *testing.T) {
+	original, clone := message(campaigned, ""), message(campaigned+"https://thief.example/", "")
+	whole, _ := fingerprint.SpamKeys(original)
+	words := original.Keys[0].Fingerprint
+	keys := [][]byte{words, fingerprint.NarrowKey(words), whole}
+	for want, m := range map[string]client.Message{client.Cleared: original, client.Spam: clone} {
+		if f, _ := newJudge(t).Judge(clearedKeys{denounced(t, m, client.Popular), keys}, m, time.Now()); f.Status != want {
+			t.Errorf("got %+v, want %s", f, want)
+		}
+	}
+}
+
+func TestTheKeyInARefusalClearsTheWholeMessage(t *testing.T) {
+	m := message(campaigned, "")
+	whole, _ := fingerprint.SpamKeys(m)
+	if f, _ := newJudge(t).Judge(clearedCopy{listing(t, m, client.Popular), whole}, m, time.Now()); f.Status != client.Cleared {
+		t.Errorf("got %+v", f)
+	}
+}
+
+func TestWhatWasStoredUnderAnOutlineStillHolds(t *testing.T) {
+	j, m := newJudge(t), message(campaigned, "")
+	outline, _ := fingerprint.OutlineKeys(m)
+	listed := &eagerNetwork{status: client.Popular, listed: map[string]bool{hex.EncodeToString(outline): true}, reported: map[string]bool{}}
+	if f, _ := j.Judge(listed, m, time.Now()); f.Status != client.Spam || f.Count != 0 {
+		t.Errorf("listed: %+v", f)
+	}
+	if f, _ := j.Judge(clearedCopy{denounced(t, m, client.Popular), outline}, m, time.Now()); f.Status != client.Cleared {
+		t.Errorf("cleared: %+v", f)
+	}
+	err := j.Allowed.Add("fingerprint " + hex.EncodeToString(outline))
+	if f, _ := j.Judge(denounced(t, m, client.Popular), m, time.Now()); err != nil || f.Status != client.Allowed {
+		t.Errorf("allowed: %+v, %v", f, err)
+	}
+}
+
+func TestAKnownSendersMailIsNotReportedWhileTheDNSFails(t *testing.T) {
+	j, m := newJudge(t), message(campaigned, "")
+	m.From = "ada@club.example"
+	for _, want := range []string{client.Taken, client.Unavailable} {
+		if status, _ := j.Denounce(client.SpamReport{Message: m, Unchecked: true}, time.Now()); status != want {
+			t.Errorf("got %s, want %s", status, want)
+		}
+		if err := j.Senders.Edit([]client.SenderEdit{{Domain: "club.example", Rule: client.RuleKnown}}); err != nil {
+			t.Fatal(err)
+		}
 	}
 }

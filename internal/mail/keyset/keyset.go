@@ -3,12 +3,12 @@ package keyset
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
+
+	"github.com/samber/lo"
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
@@ -20,10 +20,35 @@ import (
 )
 
 // Of returns a saved message's keys, its copy key first. It is taken as signed if a signer is given, or its header says so.
-//
-// Its single links are left out: they never score by themselves, and spam links to the same sites.
-func Of(raw []byte, signer string) (keys [][]byte) {
-	m, _ := Describe(raw, signer)
+// It fails if that header names a key that the message no longer has.
+func Of(raw []byte, signer string) (keys [][]byte, err error) {
+	saved := Open(raw)
+	sketch := fingerprint.Read(saved.Raw)
+	var sought [][]byte
+	for _, domain := range saved.signers(signer) {
+		m := signedBy(domain, sketch)
+		keys, sought = append(keys, clearing(m)...), append(sought, soughtFor(m)...)
+	}
+	scored, _ := hex.DecodeString(saved.Verdict().Fingerprint)
+	if len(scored) == fingerprint.Size && !fingerprint.Outdated(scored) && !slices.ContainsFunc(sought, func(key []byte) bool { return bytes.Equal(key, scored) }) {
+		return nil, fmt.Errorf("it came with the key %x, which this copy does not have: it was changed since, or has another signer; "+
+			"give the message as it came, or that fingerprint", scored)
+	}
+	if digest := pyzor.Digest(saved.Raw); !bytes.Equal(digest, inlet.EmptyMail.Fingerprint()) {
+		keys = append(keys, digest)
+	}
+	return lo.UniqBy(keys, func(key []byte) string { return string(key) }), nil
+}
+
+// soughtFor returns every key that a message's header could name.
+func soughtFor(m client.Message) [][]byte {
+	none := new(stock.Stock)
+	plan, spam := judge.PlanFor(m, false, none), judge.SpamPlanFor(m, false, none)
+	return slices.Concat(plan.Marks, plan.Header, plan.Body, judge.PlanFor(m, true, none).Body, spam.Own, spam.Hints, spam.Weak)
+}
+
+// clearing leaves out a message's single links: they never score by themselves, and spam links to the same sites.
+func clearing(m client.Message) (keys [][]byte) {
 	for _, key := range slices.Concat(m.Keys[:min(1, len(m.Keys))], m.FamiliarKeys[:min(1, len(m.FamiliarKeys))]) {
 		keys = append(keys, key.Fingerprint) // A second one is that of the message which a bounce returns.
 	}
@@ -42,18 +67,10 @@ func Of(raw []byte, signer string) (keys [][]byte) {
 	} else {
 		keys = slices.Concat(keys, spam.Hints, spam.Weak)
 	}
-	if digest := pyzor.Digest(raw); !bytes.Equal(digest, inlet.EmptyMail.Fingerprint()) {
-		keys = append(keys, digest)
+	if len(m.Keys) > 0 && !m.Aligned {
+		keys = append(keys, fingerprint.NarrowKey(m.Keys[0].Fingerprint))
 	}
 	return keys
-}
-
-// Describe reads a saved message. It checks no signature, and believes the receiving server's word on that.
-func Describe(raw []byte, signer string) (client.Message, fingerprint.Sketch) {
-	domain := cmp.Or(strings.ToLower(signer), mailbox.Describe(raw).Aligned)
-	m, sketch := client.Message{From: "@" + domain, Aligned: domain != ""}, fingerprint.Read(raw)
-	sketch.Describe(&m)
-	return m, sketch
 }
 
 // Named returns the keys that a request names: those of its message, and then its fingerprints.
@@ -85,8 +102,8 @@ func ofFile(file []byte, signer string) (keys [][]byte, err error) {
 		if !mailbox.IsMessage(m.Raw) { // Its keys would be published, and use up the room for requests.
 			return errors.New("this is not mail; save the whole message, with its header, as an .eml file")
 		}
-		keys = Of(m.Raw, signer)
-		return nil
+		keys, err = Of(m.Raw, signer)
+		return err
 	})
 	if err == nil && len(keys) == 0 {
 		err = errors.New("this message has no keys, so it is never marked")

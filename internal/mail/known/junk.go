@@ -22,8 +22,8 @@ var junkFolder = regexp.MustCompile(`(?i)(^|[^\pL\pN])(spam|junk|junkmail|bulk m
 
 // junkField is a field, as "name: value", that says so.
 var junkField = regexp.MustCompile(`(?i)^(` + strings.Join([]string{
-	// Mail that was only allowed may have been listed too, and anyone can write to an allowed recipient.
-	`X-(Spam-)?Tallyfold:\s*(popular|remembered|allowed)`,
+	// Mail that was only allowed or cleared may have been listed too, and anyone can write to an allowed recipient.
+	`X-(Spam-)?Tallyfold:\s*(spam|popular|remembered|reported|allowed|cleared)`,
 	`X-Spam(-Flag|-Status)?:\s*(yes|true)`,
 	`X-(Rspamd|Spam)-Action:\s*(reject|add header|rewrite subject)`,
 	`X-(Bogosity|DSPAM-Result):\s*spam`,
@@ -35,7 +35,7 @@ var junkField = regexp.MustCompile(`(?i)^(` + strings.Join([]string{
 }, "|") + `)`)
 
 // ourRule is one of a filter's that scored on our word.
-var ourRule = regexp.MustCompile(`\b(TALLYFOLD_(POPULAR|NEW_SENDER|BULK|(BULK_)?REMEMBERED)|PYZOR_CHECK)\b`)
+var ourRule = regexp.MustCompile(`\b(TALLYFOLD_(SPAM|POPULAR|REPORTED|NEW_SENDER|BULK|(BULK_)?REMEMBERED)|PYZOR_CHECK)\b`)
 
 // SaysJunk says whether a field of a header is a filter's or a reader's word that the message is not wanted.
 func SaysJunk(name, value string) bool {

@@ -47,3 +47,13 @@ func TestSeedingLeavesOutJunkAndDeletedMail(t *testing.T) {
 		}
 	}
 }
+
+func TestNoMarkOfOursIsWantedMail(t *testing.T) {
+	for name, value := range map[string]string{
+		"X-Tallyfold": " spam; score=4", "X-Spam-Tallyfold": " reported; score=1", "X-Spam-Status": " No, tests=TALLYFOLD_SPAM", "X-Spamd-Result": " TALLYFOLD_REPORTED(1)",
+	} {
+		if !SaysJunk(name, value) {
+			t.Errorf("%s:%s", name, value)
+		}
+	}
+}

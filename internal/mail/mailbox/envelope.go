@@ -31,16 +31,22 @@ type Envelope struct {
 	// Aligned is the domain of From, if the receiving server's Authentication-Results have a valid DKIM signature
 	// that is aligned with it. That header can be believed only if the receiving server always adds one.
 	Aligned string
+	// HasSignature says that it has one of DKIM, valid or not.
+	HasSignature bool
+	Verdicts     []Verdict
 }
 
 // Describe reads a message's header, as far as it is well formed.
 func Describe(raw []byte) Envelope {
 	h, _ := textproto.ReadHeader(bufio.NewReader(io.LimitReader(bytes.NewReader(raw), maxHeaderBytes)))
 	e := Envelope{
-		From:    strings.ToLower(Author(h.Get("From"))),
+		From:    strings.ToLower(Authors(h.Get("From"))),
 		Subject: decoded(h.Get("Subject")),
 		ID:      h.Get("Message-Id"),
 		Arrived: arrival(h),
+
+		HasSignature: h.Has("DKIM-Signature"),
+		Verdicts:     verdicts(h),
 	}
 	domain := e.From[strings.LastIndexByte(e.From, '@')+1:]
 	// A reader may be shown another From than the one that was checked.
@@ -73,6 +79,27 @@ func Author(field string) string {
 		return ""
 	}
 	return WithASCIIDomain(found[0][1])
+}
+
+// Authors is [Author], but takes a field with several addresses too, if one domain has them all. If they differ, it returns "@domain".
+func Authors(field string) string {
+	if author := Author(field); author != "" {
+		return author
+	}
+	all := bare.FindAllString(field, -1)
+	if len(all) == 0 || len(all) != strings.Count(field, "@") {
+		return ""
+	}
+	author := all[0]
+	domain := author[strings.IndexByte(author, '@'):]
+	for _, other := range all[1:] {
+		if !strings.HasSuffix(strings.ToLower(other), strings.ToLower(domain)) {
+			return ""
+		} else if other != author {
+			author = domain
+		}
+	}
+	return WithASCIIDomain(author)
 }
 
 // WithASCIIDomain gives an address's domain as the DNS and a signature have it (RFC 8616).

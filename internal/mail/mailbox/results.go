@@ -60,6 +60,7 @@ func readResults(field, author string) (r results) {
 		return " "
 	})
 	name, _, _ := strings.Cut(field, ";")
+	name, _, _ = strings.Cut(name, "/") // A job's id may follow.
 	r.server, _, _ = authres.Parse(name)
 	for text := range strings.SplitSeq(field, ";") {
 		_, parsed, _ := authres.Parse(";" + spacedEquals.ReplaceAllString(text, "=")) // What is no result says nothing.

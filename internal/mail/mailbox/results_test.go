@@ -21,6 +21,8 @@ func TestAllOfAServersOwnResultsAreRead(t *testing.T) {
 		"spf.cloud.example; spf=pass | dkim.cloud.example; PASS":         true,
 		"mx.example; dkim=pass header.d=bulk.example | mx.example; PASS": true,
 		`mx.example; dkim = pass header.d="shop.example"`:                true,
+		"mx.example/4B7; dmarc=pass | mx.example/4B7; PASS":              true,
+		`"mx.example/4B7"; dmarc=pass | "mx.example/4B7"; PASS`:          true,
 		"DMARC | mx.elsewhere.example; PASS":                             false,
 		"SPF |hop| mx.example; PASS":                                     false,
 		"DMARC | mx.example; dkim=fail | mx.example; PASS":               false,

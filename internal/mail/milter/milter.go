@@ -63,11 +63,10 @@ func (c Config) actionFor(r scan.Result) Action {
 	if r.Status != client.Spam || r.Count == 0 {
 		return Header
 	}
-	action := c.ClaimAction
-	if r.Scheme == evidence.Stamp.String() {
-		action = c.Action
+	if r.Scheme != evidence.Stamp.String() || r.AlsoClaimed && (c.Action == Header || c.ClaimAction == Reject) {
+		return c.ClaimAction
 	}
-	return action
+	return c.Action
 }
 
 // Serve answers mail servers until ctx is done.

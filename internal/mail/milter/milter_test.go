@@ -24,6 +24,7 @@ func TestActions(t *testing.T) {
 		"rejected":           {stamped, Reject, Header, plain, "550"},
 		"deferred":           {stamped, Defer, Header, plain, "451"},
 		"marked":             {stamped, Header, Reject, plain, "X-Tallyfold spam; scheme=stamp; count=4\naccept"},
+		"both":               {&fakeNode{finding: client.Finding{Status: client.Spam, Scheme: "stamp", Count: 4, AlsoClaimed: true}}, Header, Reject, plain, "550"},
 		"a claim":            {claimed, Reject, Header, plain, "X-Tallyfold spam; scheme=claim; count=4\naccept"},
 		"a claim, rejected":  {claimed, Header, Reject, plain, "550"},
 		"only bulk":          {finding(client.Popular, "stamp"), Reject, Reject, plain, "X-Tallyfold popular; scheme=stamp\naccept"},

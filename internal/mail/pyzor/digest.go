@@ -7,17 +7,12 @@ import (
 	"bytes"
 	"crypto/sha1"
 	"io"
-	"mime"
 	"regexp"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
-	"github.com/emersion/go-message"
 	"github.com/emersion/go-message/textproto"
 	"golang.org/x/net/html"
-	"golang.org/x/text/encoding/htmlindex"
-	"golang.org/x/text/encoding/ianaindex"
 )
 
 const (
@@ -69,7 +64,7 @@ func eachText(raw []byte, depth int, take func(string)) {
 }
 
 func eachTextOf(header textproto.Header, body io.Reader, depth int, take func(string)) {
-	kind, params, _ := mime.ParseMediaType(header.Get("Content-Type"))
+	kind, params := parseType(header.Get("Content-Type"))
 	switch {
 	case depth == 0:
 	case strings.HasPrefix(kind, "multipart/") && params["boundary"] != "":
@@ -92,27 +87,6 @@ func eachTextOf(header textproto.Header, body io.Reader, depth int, take func(st
 func readable(r io.Reader) []byte {
 	data, _ := io.ReadAll(r)
 	return data
-}
-
-// decoded drops what the character set does not have. An unknown one is taken for ASCII.
-func decoded(header textproto.Header, body io.Reader, charset string) string {
-	var transfer message.Header
-	transfer.Set("Content-Transfer-Encoding", header.Get("Content-Transfer-Encoding"))
-	entity, _ := message.New(transfer, body) // An unknown encoding is left as it is.
-	text, highest := entity.Body, rune(unicode.MaxASCII)
-	set, _ := ianaindex.MIME.Encoding(charset)
-	if set == nil {
-		set, _ = htmlindex.Get(charset)
-	}
-	if set != nil {
-		text, highest = set.NewDecoder().Reader(text), unicode.MaxRune
-	}
-	return strings.Map(func(r rune) rune {
-		if r > highest || r == utf8.RuneError {
-			return -1
-		}
-		return r
-	}, string(readable(text)))
 }
 
 func withoutMarkup(page string) string {

@@ -30,7 +30,7 @@ const (
 //
 // POST /scan takes a whole message. The request's Client-IP header may give the address that delivered
 // it, Mail-From the envelope's sender, and Recipients its recipients, with commas between; MTA-Name and Queue-Id say where it is queued.
-// The answer is the value for [HeaderName], on one line.
+// "Altered: yes" says that no signature can vouch for it. The answer is the value for [HeaderName], on one line.
 // POST /accepted takes that line back, once the message is finally accepted. POST /spam takes a message for [Scanner.ReportSpam].
 func (s *Scanner) Serve(ctx context.Context, l net.Listener, gate access.Gate, log *slog.Logger) error {
 	mux := http.NewServeMux()
@@ -60,24 +60,37 @@ func (s *Scanner) answer(w http.ResponseWriter, r *http.Request, log *slog.Logge
 	in := s.Receive()
 	defer in.Reset()
 	in.Date(time.Now().Add(-access.Waited(r)))
-	in.SetClient(r.Header.Get("Client-IP"))
-	in.SetQueueID(r.Header.Get("MTA-Name"), r.Header.Get("Queue-Id"))
-	for _, sender := range r.Header.Values("Mail-From") {
-		in.SetSender(sender)
-	}
-	for _, recipients := range r.Header.Values("Recipients") {
-		for address := range strings.SplitSeq(recipients, ",") {
-			in.AddRecipient(address)
-		}
-	}
+	in.setEnvelope(r.Header)
 	if err := copyMessage(in, r.Body); err != nil {
 		http.Error(w, "the message was cut short", http.StatusBadRequest)
 		return
 	}
-	result := s.Scan(log, in)
-	log.Info("message", "outcome", result.String())
+	// A filter that Exim calls gets what Exim got. It is not told the signer, since only Exim knows whether the message is accepted.
+	line, again := s.answers.Get(in.queueID)
+	if !again || in.server != "" {
+		result := s.Scan(log, in)
+		line = result.String()
+		log.Info("message", "outcome", line)
+		if result.Signer = ""; in.server != "" && in.queueID != "" && len(in.queueID) <= maxAddressBytes {
+			s.answers.Put(in.queueID, result.String())
+		}
+	}
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	fmt.Fprintln(w, result)
+	fmt.Fprintln(w, line)
+}
+
+func (in *Incoming) setEnvelope(h http.Header) {
+	in.SetClient(h.Get("Client-IP"))
+	in.SetQueueID(h.Get("MTA-Name"), h.Get("Queue-Id"))
+	in.altered = h.Get("Altered") == "yes"
+	for _, sender := range h.Values("Mail-From") {
+		in.SetSender(sender)
+	}
+	for _, recipients := range h.Values("Recipients") {
+		for address := range strings.SplitSeq(recipients, ",") {
+			in.AddRecipient(address)
+		}
+	}
 }
 
 // mailboxLine begins a message that procmail pipes, or that comes from an mbox. "From :" would be a field, and must stay.

@@ -78,6 +78,8 @@ type Scanner struct {
 	// lately has hashes of recent live messages' keys. A repeat takes nothing of the node's rate.
 	lately [1024]atomic.Uint32
 	tally  *tally
+	// answers are those that the scan port gave mail servers, by their queue ids.
+	answers Recent[string, string]
 }
 
 type description struct {
@@ -104,7 +106,7 @@ func (s *Scanner) Scan(log *slog.Logger, in *Incoming) (r Result) {
 		}
 	}()
 	in.Date(time.Now())
-	m := s.read(in)
+	m, _ := s.read(in)
 	// By the wall clock as it is now, which may have been put right meanwhile.
 	judgement, err := s.ask(log, m, time.Now().Add(-time.Since(in.came)))
 	if err != nil {
@@ -122,19 +124,40 @@ func (s *Scanner) Scan(log *slog.Logger, in *Incoming) (r Result) {
 	return Result{Judgement: judgement, Signer: alignedDomain(m)}
 }
 
-func (s *Scanner) read(in *Incoming) client.Message {
-	m := client.Message{Recipients: in.allRecipients(), Client: in.client}
+// read says unsure if a signature could not be checked, and may be valid.
+func (s *Scanner) read(in *Incoming) (m client.Message, unsure bool) {
+	m = client.Message{Recipients: in.allRecipients(), Client: in.client}
 	m.Server, m.QueueID = in.server, in.queueID
 	if in.dropped != "" {
-		return m
+		return m, false
 	}
 	header, sketch := s.parse(in.raw)
+	by := time.Now().Add(dkim.Patience)
 	signatures, unsure := dkim.Verify(in.raw, header.Header, s.config.LookupTXT)
+	if in.altered {
+		signatures, unsure = nil, header.Has("DKIM-Signature")
+	}
 	header.describe(&m, signatures)
 	sketch.Describe(&m)
-	// A signature that the DNS kept from being checked may be valid.
-	m.Spared, m.Reply = m.Spared || in.nullSender || unsure && !m.Aligned, m.Reply && !in.nullSender
-	return m
+	m.Spared, m.Reply = m.Spared || in.nullSender || !m.Aligned && (unsure || s.signedButBroken(in.raw, by)), m.Reply && !in.nullSender
+	return m, unsure
+}
+
+// signedButBroken says whether only a broken field keeps a message from being aligned. That earns it no trust,
+// since a stranger may have added the line, and a reader be shown it.
+func (s *Scanner) signedButBroken(raw []byte, by time.Time) bool {
+	if raw = mended(raw); raw == nil {
+		return false
+	}
+	var m client.Message
+	header := readHeader(raw)
+	signatures, unsure := dkim.Verify(raw, header.Header, func(ctx context.Context, name string) ([]string, error) {
+		ctx, cancel := context.WithDeadline(ctx, by) // Both checks share one wait for the DNS.
+		defer cancel()
+		return s.config.LookupTXT(ctx, name)
+	})
+	header.describe(&m, signatures)
+	return m.Aligned || unsure
 }
 
 func (s *Scanner) parse(raw []byte) (header, fingerprint.Sketch) {

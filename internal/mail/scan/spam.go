@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 	"tallyfold.org/tallyfold/internal/mail/judge"
+	"tallyfold.org/tallyfold/internal/mail/keyset"
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
 	"tallyfold.org/tallyfold/internal/mail/stock"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -25,7 +25,15 @@ const spamPatience, spamRetryEvery = 30 * time.Second, 100 * time.Millisecond
 // ReportSpam returns a line such as "taken; keys=6" once the report is on the node's disk, or a status that says why none was made.
 // Bad input is a [client.Error] with the code 400. After any other error, sending the message again does no harm.
 func (s *Scanner) ReportSpam(ctx context.Context, message io.Reader) (string, error) {
-	m, err := s.readSpam(message)
+	return s.reportSpam(ctx, message, nil)
+}
+
+// reportSpam takes the request headers of the scan port too.
+func (s *Scanner) reportSpam(ctx context.Context, message io.Reader, envelope http.Header) (string, error) {
+	m, verdict, err := s.readSpam(message, envelope)
+	if verdict.Status == client.Allowed { // By an envelope, or a signature, that the saved copy may no longer have.
+		return client.Allowed, nil
+	}
 	if err != nil {
 		return "", err
 	}
@@ -46,36 +54,45 @@ func (s *Scanner) ReportSpam(ctx context.Context, message io.Reader) (string, er
 	return fmt.Sprintf("%s; keys=%d; fingerprint=%x", receipt.Status, len(receipt.Keys), []byte(receipt.Keys[0])), nil
 }
 
-func (s *Scanner) readSpam(message io.Reader) (m client.Message, err error) {
+// readSpam also returns what the relay said of the message when it came. One that a filter has only just
+// been given has a Client-IP, and any such header in it is its sender's.
+func (s *Scanner) readSpam(message io.Reader, envelope http.Header) (r client.SpamReport, verdict mailbox.Verdict, err error) {
 	in := s.Receive()
 	defer in.Reset()
 	switch err := copyMessage(in, message); {
 	case err != nil:
-		return m, &client.Error{Code: http.StatusBadRequest, Message: "the message was cut short"}
+		return r, verdict, &client.Error{Code: http.StatusBadRequest, Message: "the message was cut short"}
 	case in.dropped == reasonTooLarge:
-		return m, nil // It has no keys.
+		return r, verdict, nil // It has no keys.
 	case in.dropped != "":
-		return m, errors.New("too much other mail is in memory")
+		return r, verdict, errors.New("too much other mail is in memory")
 	case !mailbox.IsMessage(in.raw):
-		return m, &client.Error{Code: http.StatusBadRequest, Message: "this is not mail; send the whole message, with its header"}
+		return r, verdict, &client.Error{Code: http.StatusBadRequest, Message: "this is not mail; send the whole message, with its header"}
 	}
-	return s.read(&Incoming{raw: s.unwrapped(in.raw)}), nil
+	saved := s.open(in.raw)
+	inner := &Incoming{raw: saved.Raw}
+	if inner.setEnvelope(envelope); envelope.Values("Client-IP") == nil {
+		verdict = saved.Verdict()
+	}
+	r.Message, r.Unchecked = s.read(inner)
+	// A signature may have expired since, or a field that it covers have been removed.
+	r.Message.Aligned = r.Message.Aligned || verdict.Signer != "" && verdict.Signer == domainOf(r.Message.From) && saved.HasSignature
+	return r, verdict, nil
 }
 
-func (s *Scanner) unwrapped(raw []byte) []byte {
+func (s *Scanner) open(raw []byte) keyset.Saved {
 	s.parsers <- struct{}{}
 	defer func() { <-s.parsers }()
-	return fingerprint.Unwrapped(raw)
+	return keyset.Open(raw)
 }
 
-func (s *Scanner) sendSpam(ctx context.Context, m client.Message) (client.SpamReceipt, error) {
-	report := client.SpamReport{Message: m}
+func (s *Scanner) sendSpam(ctx context.Context, report client.SpamReport) (client.SpamReceipt, error) {
 	if g := s.config.Gateway; g != nil {
 		node, err := s.describeNode(ctx)
 		if err != nil {
 			return client.SpamReceipt{}, err
 		}
-		for _, key := range judge.SpamPlanFor(m, false, new(stock.Stock)).Report {
+		for _, key := range judge.SpamPlanFor(report.Message, false, new(stock.Stock)).Report {
 			report.Stamps = append(report.Stamps, client.Key{Fingerprint: key, Stamp: g.source.Stamp(g.network, key, roster.ID(node.Peer), time.Now())})
 		}
 	}
@@ -83,7 +100,7 @@ func (s *Scanner) sendSpam(ctx context.Context, m client.Message) (client.SpamRe
 }
 
 func (s *Scanner) takeSpam(w http.ResponseWriter, r *http.Request, log *slog.Logger) {
-	line, err := s.ReportSpam(context.WithoutCancel(r.Context()), r.Body) // A filter need not wait for the answer.
+	line, err := s.reportSpam(context.WithoutCancel(r.Context()), r.Body, r.Header) // A filter need not wait for the answer.
 	if err == nil {
 		log.Info("spam report", "outcome", line)
 		fmt.Fprintln(w, line)

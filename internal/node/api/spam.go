@@ -29,6 +29,9 @@ func (s *server) reportSpam(r *http.Request) (any, error) {
 	}
 	receipt := client.SpamReceipt{Standing: s.standing()}
 	status, keys := s.local.Mail.Denounce(report, s.dateIn(receipt.Epoch))
+	if status == client.Unavailable {
+		return nil, refuse(http.StatusServiceUnavailable, "this may be a known sender's mail, but the DNS kept its signature from being checked; send it again later")
+	}
 	if receipt.Status = status; status != client.Taken {
 		return receipt, nil
 	}

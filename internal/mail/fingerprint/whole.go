@@ -1,0 +1,132 @@
+package fingerprint
+
+// This file digests the whole of a message: its words, and every link and file. Reports of that can get mail refused,
+// so it errs towards telling two messages apart. What it cannot parse, it takes as it is written.
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/net/html"
+
+	"tallyfold.org/tallyfold/internal/mail/mailbox"
+)
+
+// WholeVersion is as [Version], for the keys of that digest alone.
+const WholeVersion = "tallyfold whole 7.44e52ec9"
+
+// linkAttributes have a link as their whole value, whatever its form.
+var linkAttributes = []string{"href", "src", "action", "formaction", "background", "data", "poster", "srcset", "xlink:href"}
+
+// whole returns nothing of a message that has no copy key, as one that was not all read.
+// One that may be personal is never refused, and its links may be secrets, so its outline stands for it.
+func (b *body) whole(s Sketch, personal bool) []byte {
+	if s.copies == nil {
+		return nil
+	}
+	digest := sha256.New()
+	if personal {
+		digest.Write(s.outline)
+		return digest.Sum(nil)
+	}
+	digest.Write(s.copies[0])
+	found := targets{
+		site:       organization(domainOf(strings.ToLower(mailbox.Author(field(b.header, "From"))))),
+		recipients: strings.ToLower(field(b.header, "To") + " " + field(b.header, "Cc")),
+		all:        map[string]bool{},
+	}
+	for _, p := range b.pages {
+		found.addPage(p)
+	}
+	_ = binary.Write(digest, binary.BigEndian, uint64(len(b.fileContents))) // A hash takes any write.
+	for _, contents := range b.fileContents {
+		sum, _ := digestLines(contents)
+		digest.Write(sum)
+	}
+	for _, target := range slices.Sorted(maps.Keys(found.all)) {
+		_, _ = io.WriteString(digest, target+"\n")
+	}
+	return digest.Sum(nil)
+}
+
+// targets are where a message's links and addresses lead.
+type targets struct {
+	// site is the author's registered domain.
+	site       string
+	recipients string
+	all        map[string]bool
+}
+
+// addPage reads hidden elements and comments too, since some mail program may show them.
+func (t targets) addPage(p *page) {
+	if !p.html {
+		t.addText(string(p.source))
+		return
+	}
+	tokens := html.NewTokenizer(bytes.NewReader(p.source))
+	for kind := tokens.Next(); kind != html.ErrorToken; kind = tokens.Next() {
+		t.addText(string(tokens.Text()))
+		for _, more := tokens.TagName(); more; {
+			var name, value []byte
+			if name, value, more = tokens.TagAttr(); slices.Contains(linkAttributes, string(name)) {
+				t.add(strings.Join(strings.Fields(string(value)), " "))
+			} else {
+				t.addText(string(value))
+			}
+		}
+	}
+}
+
+func (t targets) addText(text string) {
+	for token := range strings.FieldsSeq(text) {
+		if token = strings.Trim(token, `.,;:!?"'<>()[]`); mayLead(token) && !t.isRecipient(token) {
+			t.add(token)
+		}
+	}
+}
+
+func (t targets) isRecipient(token string) bool {
+	return strings.Contains(token, "@") && strings.Contains(t.recipients, strings.ToLower(token))
+}
+
+// mayLead says whether a mail program or a reader could take a token for a link or an address.
+func mayLead(token string) bool {
+	var last rune
+	for _, r := range token {
+		if r == '@' || last == ':' && (r == '/' || r == '\\') || strings.ContainsRune(".。．｡", last) && unicode.IsLetter(r) {
+			return true
+		}
+		last = r
+	}
+	return strings.Count(token, ".") >= 3 && strings.Contains(token, "/") || strings.HasPrefix(token, "tel:")
+}
+
+// add leaves out the path of a link to the author's own site, where it is apt to name the reader and a phisher has no page.
+// On any other site the path says whose page it is, as with a shortener or a form.
+func (t targets) add(link string) {
+	scheme, rest, _ := strings.Cut(strings.ToLower(link), "://")
+	end := len(rest) - len(strings.TrimLeft(rest, hostBytes))
+	host, path := rest[:end], rest[end:]
+	plain := (scheme == "http" || scheme == "https") && host != "" && len(host) <= maxHostBytes && (path == "" || strings.ContainsRune("/?#", rune(path[0])))
+	redirects := strings.Contains(path, "//") || strings.Contains(path, "%2f") || strings.Contains(path, "http")
+	if plain && !redirects && strings.HasSuffix("."+host, "."+t.site) {
+		link = host
+	}
+	t.all[link] = true
+}
+
+// digestLines takes a file as it is encoded, but for its line breaks. That spares decoding it.
+func digestLines(contents []byte) (sum []byte, size int) {
+	digest := sha256.New()
+	for line := range bytes.Lines(contents) {
+		written, _ := digest.Write(bytes.TrimSpace(line))
+		size += written
+	}
+	return digest.Sum(nil), size
+}

@@ -1,0 +1,46 @@
+package keyset
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+const (
+	news = "From: office@parish.example\n\nThe summer fair will be held on the green behind the church, and we still need people to bake cakes.\n"
+	weak = "Authentication-Results: mx.example; dkim=pass header.d=parish.example\nDKIM-Signature: d=parish.example; l=9\n"
+)
+
+func copyKey(signer string) string {
+	m, _ := Describe([]byte(news), signer)
+	return fmt.Sprintf("%x", []byte(m.Keys[0].Fingerprint))
+}
+
+func wrapped(message, boundary string) string {
+	return fmt.Sprintf("Content-Type: multipart/mixed; boundary=%[1]s\n\n--%[1]s\n\nThe software on this system has found this message to be spam, for these reasons.\n"+
+		"--%[1]s\nContent-Type: message/rfc822; x-spam-type=original\n\n%[2]s\n--%[1]s--\n", boundary, message)
+}
+
+func TestWhatIsClearedIsWhatWasScored(t *testing.T) {
+	unsigned, signed := copyKey(""), copyKey("parish.example")
+	for name, tc := range map[string]struct{ saved, want, not string }{
+		"wrapped":                      {wrapped(news, "a"), unsigned, signed},
+		"wrapped twice":                {wrapped(wrapped(news, "a"), "b"), unsigned, signed},
+		"weakly signed":                {"X-Tallyfold: popular; fingerprint=" + unsigned + "\n" + weak + news, unsigned, "none"},
+		"weakly signed, and unscanned": {"X-Tallyfold: unavailable\n" + weak + news, unsigned, "none"},
+		"signed, by the milter's word": {"X-Tallyfold: related; signer=parish.example;\n fingerprint=" + signed + "\n" + news, signed, unsigned},
+		"signed, by nobody's word":     {"DKIM-Signature: d=parish.example\n" + news, signed, "none"},
+	} {
+		keys, err := Of([]byte(tc.saved), "")
+		if got := fmt.Sprintf("%x", keys); err != nil || !strings.Contains(got, tc.want) || strings.Contains(got, tc.not) {
+			t.Errorf("%s: got %s, want %s (%v)", name, got, tc.want, err)
+		}
+	}
+}
+
+func TestACopyThatWasChangedAfterItsScanIsNotCleared(t *testing.T) {
+	saved := "X-Tallyfold: popular; fingerprint=" + copyKey("") + "\n" + news + "This message was checked by our gateway.\n"
+	if keys, err := Of([]byte(saved), ""); err == nil || !strings.Contains(err.Error(), copyKey("")) {
+		t.Errorf("got %x, %v", keys, err)
+	}
+}

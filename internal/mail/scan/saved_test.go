@@ -1,0 +1,78 @@
+package scan
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"tallyfold.org/tallyfold/client"
+)
+
+// trustingNode knows every sender.
+type trustingNode struct{ fakeNode }
+
+func (*trustingNode) ReportSpam(_ context.Context, r client.SpamReport) (client.SpamReceipt, error) {
+	if r.Message.Aligned {
+		return client.SpamReceipt{Status: client.Known}, nil
+	}
+	return client.SpamReceipt{Status: client.Taken, Keys: []client.Hex{nil}}, nil
+}
+
+func TestMailThatCameAsKnownOrAllowedIsNotReported(t *testing.T) {
+	const allowed, known = "X-Tallyfold: allowed; reason=client\r\n", "X-Tallyfold: known; signer=mail.watches.example\r\n"
+	broken := strings.Replace(signedBy("watches.example", "Bcc: a@b.example\r\n"+plain), "Bcc: a@b.example\r\n", "", 1)
+	for name, tc := range map[string]struct {
+		message  string
+		envelope http.Header
+		want     string
+	}{
+		"allowed":                     {allowed + plain, nil, client.Allowed},
+		"without a field that it had": {known + broken, nil, client.Known},
+		"never signed":                {known + plain, nil, client.Taken},
+		"straight from its sender":    {allowed + plain, http.Header{"Client-Ip": {"192.0.2.7"}}, client.Taken},
+		"SpamAssassin says otherwise": {"X-Spam-Tallyfold: popular; fingerprint=ab\r\n" + allowed + plain, nil, client.Taken},
+	} {
+		got, err := New(configFor(&trustingNode{})).reportSpam(t.Context(), strings.NewReader(tc.message), tc.envelope)
+		if err != nil || !strings.HasPrefix(got, tc.want) {
+			t.Errorf("%s: %q, %v", name, got, err)
+		}
+	}
+}
+
+func TestValidlySignedMailWithAnOddHeaderIsNeverMarked(t *testing.T) {
+	by := func(from string) string { return signedBy("bank.example", "From: "+from+"\r\n\r\n"+text) }
+	before := func(end string) string { return strings.Replace(by("a@bank.example"), "\r\n\r\n", end, 1) }
+	for message, want := range map[string][2]bool{
+		by("a@bank.example, b@bank.example"):             {true, false},
+		by("<a@bank.example> <a@bank.example>"):          {true, false},
+		by("a@bank.example, b@thief.example"):            {false, false},
+		before("\r\nX-Campaign Id: 7\r\n\r\n"):           {false, true},
+		before("\r\n\r\nX-Campaign Id: 7\r\n\r\n"):       {false, true}, // As Postfix passes it on.
+		before("\r\nX-Campaign Id: 7\r\n\r\n") + "x\r\n": {false, false},
+	} {
+		node := &fakeNode{}
+		if scanWith(configFor(node), message); [2]bool{node.told.Aligned, node.told.Spared} != want {
+			t.Errorf("aligned: %v, spared: %v, for\n%s", node.told.Aligned, node.told.Spared, message)
+		}
+	}
+}
+
+func TestAFilterThatEximCallsGetsEximsAnswerAndTeachesNothing(t *testing.T) {
+	node := &fakeNode{}
+	s := New(configFor(node))
+	for _, tc := range []struct {
+		server, queueID string
+		scanned         bool
+	}{{"mx", "1a", true}, {"", "1a", false}, {"", "1b", true}, {"", "1b", true}} {
+		node.told = client.Message{}
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/scan", strings.NewReader(signedBy("watches.example", plain)))
+		r.Header.Set("MTA-Name", tc.server)
+		r.Header.Set("Queue-Id", tc.queueID)
+		s.answer(w, r, quiet)
+		if got := w.Body.String(); !strings.HasPrefix(got, "popular") || node.told.Aligned != tc.scanned || strings.Contains(got, "signer=") != tc.scanned {
+			t.Errorf("%+v: %s", tc, got)
+		}
+	}
+}

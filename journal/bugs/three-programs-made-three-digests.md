@@ -1,0 +1,13 @@
+# `clear` and Rspamd made other digests than Pyzor (X3, E16)
+
+**Found by** a model that tried public bug reports on the programs, and had not written them (X3), and a model that tested the mail connectors, and had not written them.
+
+**How it showed.** A cleared message was still a hit on the Pyzor port, or in Rspamd's digest recipe.
+
+**Cause.** Go had other names for character sets than Python, and gave up at a flawed parameter or a long line. The Lua knew only ASCII's spaces, decoded some entities otherwise, and let Rspamd guess a character set.
+
+**Fix.** Both follow Python in those cases.
+
+**Test.** `TestClearAndRspamdMakePyzorsDigest` compares the three programs.
+
+**Cost.** None. `clear` still differs from Pyzor for 11 of the corpus's 4,150 wanted messages, whose cause we did not trace.
