@@ -14,6 +14,8 @@ import (
 //
 // It first checks the best of all groups together, which is one check unless somebody lies.
 // After a lie it checks them singly, and in random order, since liars can claim the most.
+//
+// Invariant: only a check of their own proves a group's votes. Two false ones can make a true sum.
 type box struct {
 	rules     *rules.Version
 	witnesses *rules.Jury
@@ -95,20 +97,13 @@ func (b *box) count(checks *int, enough func(rules.Votes) bool) (sum rules.Votes
 		}
 		if b.liedTo {
 			b.checkOne(slices.MinFunc(open, func(a, b *group) int { return compare(a.proven, b.proven) }))
-		} else {
-			b.checkAll(best)
+		} else if all := b.rules.AddVotes(best...); b.rules.AllHold(b.witnesses, all, b.head.Digest) {
+			*checks--
+			return all, true
 		}
+		b.liedTo = true
 	}
 	return sum, false
-}
-
-func (b *box) checkAll(best []rules.Votes) {
-	if b.liedTo = !b.rules.AllHold(b.witnesses, b.rules.AddVotes(best...), b.head.Digest); b.liedTo {
-		return
-	}
-	for i, g := range b.groups.Values {
-		g.prove(best[i])
-	}
 }
 
 func (b *box) checkOne(g *group) {
