@@ -76,8 +76,8 @@ func (p *Peer) takeFiling(t *term, in incoming) (work params.Work, honest bool) 
 	}
 	if f.Trusted == nil || slices.Contains(f.Trusted, false) {
 		p.awaitCheck(t, f, work)
-	} else {
-		p.endFiling(t, &f, f.OnTrust())
+	} else if !p.endFiling(t, &f, t.rules.OnTrust(f.Filing)) {
+		return work, false
 	}
 	if in.Routed && in.To != p.self {
 		work = max(work, sending(in.Message))
