@@ -187,7 +187,6 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 |---|---|
 | A60 | [A long cut leaves nodes in doubt](bugs/a-long-cut-leaves-nodes-in-doubt.md) |
 | A130 | [Liars who hold a committee slow its tempo, and can keep a count low](bugs/liars-slow-a-committees-tempo.md) |
-| A131 | [A tally names the version before](bugs/a-tally-names-the-version-before.md) |
 | K7 | [Pausing half of a jury made every peer stale](bugs/half-a-jury-stopped-the-network.md) |
 | L130 | [Full machines list little](bugs/full-machines-list-little.md) |
 | L130 | [After a cut, fetching past listings filled the machines](bugs/fetching-past-listings-filled-machines.md) |

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -13,9 +12,6 @@ import (
 // The power fails just as a version begins, so only the version before has made an update in that epoch.
 func TestAnEpochOfAnOutageIsTalliedUnderItsOwnVersion(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "A131", `is under version 1, and counts 6 of 6`) {
-		return
-	}
 	w := emptyTown(t, 24, 10*time.Second)
 	all, item := w.Roster.IDs(), w.item(evidence.Stamp)
 	w.restart(all...)
