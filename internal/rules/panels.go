@@ -67,3 +67,17 @@ func Certifies(rosters *roster.Chain, period wire.Period) bool {
 	r := rosters.Version(period.Version)
 	return r != nil && MayCertify(period.Epoch, r.FromEpoch, successorFrom)
 }
+
+// NeedsClosing says whether the version before one may have listed something that has not expired by an epoch.
+func NeedsClosing(next *roster.Roster, epoch uint64) bool {
+	return next.Version > 1 && epoch < next.FromEpoch+Handover+Retain
+}
+
+// MaySign says whether a period can have updates of some Jury, or kind of head. Closing heads last longest: for as long as one is needed.
+func MaySign(rosters *roster.Chain, period wire.Period, jury int) bool {
+	r, next := rosters.Version(period.Version), rosters.Version(period.Version+1)
+	if jury != ClosingHead || r == nil || next == nil {
+		return Certifies(rosters, period)
+	}
+	return period.Epoch >= r.FromEpoch && NeedsClosing(next, period.Epoch)
+}

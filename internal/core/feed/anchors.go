@@ -53,25 +53,20 @@ func (f *Feed) ReplayAnchor(p wire.Period) {
 // NoteAnchor logs an AnchorNote once in each epoch, for as long as one is of any use.
 func (b Book) NoteAnchor(v *rules.Version) {
 	l, epoch := b.heads.of(v.Roster.Version), b.Standing.Epoch
-	if epoch <= l.notedIn || !needsAnchor(v.Roster, epoch) {
+	if epoch <= l.notedIn || !rules.NeedsClosing(v.Roster, epoch) {
 		return
 	}
-	if _, anchored := b.Anchor(v.Roster, v.Previous, epoch); anchored {
+	if _, anchored := b.Anchor(v.Roster, epoch); anchored {
 		if _, ok := b.disk.Append(wire.Message{Kind: AnchorNote, Period: v.Period(epoch)}); ok {
 			l.notedIn = epoch
 		}
 	}
 }
 
-// needsAnchor says whether the version before one may have listed something that has not expired by an epoch.
-func needsAnchor(r *roster.Roster, epoch uint64) bool {
-	return r.Version > 1 && epoch < r.FromEpoch+rules.Handover+rules.Retain
-}
-
 // Anchor says whether the peer may vote for a version's firm and closing heads of an epoch, and returns an anchor if they
-// must name one. A later epoch's will not do, as that leaves out what is still listed. previous may be nil.
-func (b Book) Anchor(r, previous *roster.Roster, epoch uint64) (names []rules.Name, anchored bool) {
-	if !needsAnchor(r, epoch) {
+// must name one. A later epoch's will not do, as that leaves out what is still listed.
+func (b Book) Anchor(r *roster.Roster, epoch uint64) (names []rules.Name, anchored bool) {
+	if !rules.NeedsClosing(r, epoch) {
 		return nil, true
 	}
 	l := b.heads.of(r.Version)
@@ -80,17 +75,27 @@ func (b Book) Anchor(r, previous *roster.Roster, epoch uint64) (names []rules.Na
 			return []rules.Name{name}, true
 		}
 	}
-	return nil, l.wasAnchoredBy(epoch) || previous != nil && b.writesOff(r, previous)
+	return nil, l.wasAnchoredBy(epoch) || b.writesOff(r, r.Version-1, epoch)
 }
 
-// writesOff says whether a version drops half of the one before, and was made while that had no heads. It is then
-// the authorities' word that those members are gone, and were not at work behind a cut.
-func (b Book) writesOff(r, previous *roster.Roster) bool {
-	old := b.heads.of(previous.Version)
+// AwaitsClosing says whether a version's heads of an epoch may need a closing head that has yet to be made.
+func (b Book) AwaitsClosing(r *roster.Roster, epoch uint64) bool {
+	held, _ := b.Anchor(r, epoch)
+	return rules.NeedsClosing(r, epoch) && held == nil
+}
+
+// writesOff says whether r drops half of an earlier version, and was made while that had no heads. It is then the authorities' word
+// that those members are gone, and were not at work behind a cut. If that version never took over, the same must hold of the one before it.
+func (b Book) writesOff(r *roster.Roster, version, epoch uint64) bool {
+	earlier := b.Rosters.Version(version)
+	if earlier == nil {
+		return false
+	}
+	old := b.heads.of(version)
 	madeBy := b.owner.Genesis.StartOf(max(1, rules.Before(r.FromEpoch, roster.Notice-1)))
-	stayed, _ := slices.BinarySearch(r.IDs(), previous.NextID)
-	wasAnchored := previous.Version == 1 || old.anchoredIn != 0
-	return 2*stayed <= previous.Len() && old.last.Before(madeBy) && wasAnchored
+	stayed, _ := slices.BinarySearch(r.IDs(), earlier.NextID)
+	tookOver := old.anchoredIn != 0 || !rules.NeedsClosing(earlier, epoch)
+	return 2*stayed <= earlier.Len() && old.last.Before(madeBy) && (tookOver || b.writesOff(r, version-1, epoch))
 }
 
 // NamesAnAnchor says whether a head that Holds does.

@@ -6,16 +6,18 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // Book is what a witness reads of the ledger, in order to propose heads and vote on them.
 type Book struct {
 	*Feed
-	// Valid says whether a period's juries may certify. A late roster version can end that.
-	Valid func(wire.Period) bool
+	// Rosters says what may be signed. A late version can end that.
+	Rosters *roster.Chain
 }
+
+func (b Book) valid(r *record) bool { return rules.MaySign(b.Rosters, r.name.Period, r.jury) }
 
 // Stores says whether the disk has all that the next head may have to cover. A witness goes on voting while it is less far behind than that.
 func (b Book) Stores() bool {
@@ -27,12 +29,12 @@ func (b Book) CaughtUp() bool { return b.caughtUpIn != 0 }
 
 // due says whether a head of an epoch can name a record, which has been held since a time.
 func (b Book) due(r *record, epoch uint64, since time.Duration) bool {
-	return r.since <= since && r.name.Epoch <= epoch && r.name.Epoch+rules.Retain >= epoch && b.Valid(r.name.Period)
+	return r.since <= since && r.name.Epoch <= epoch && r.name.Epoch+rules.Retain >= epoch && b.valid(r)
 }
 
 // Names returns what a head must name: a parent, and all that has been owed since some time.
 func (b Book) Names(since time.Duration, epoch uint64) (names []rules.Name) {
-	if parent := newest(b.parents, epoch, b.confirms); parent != nil && b.Valid(parent.name.Period) {
+	if parent := newest(b.parents, epoch, b.confirms); parent != nil && b.valid(parent) {
 		names = append(names, parent.name)
 	}
 	owed := b.coverAnew(names)
@@ -55,7 +57,7 @@ func (b Book) Names(since time.Duration, epoch uint64) (names []rules.Name) {
 
 // Holds says whether all that a head names is here, synced and whole.
 func (b Book) Holds(head rules.Proposal) bool {
-	return !slices.ContainsFunc(head.Names, func(n rules.Name) bool { return !b.records[n].whole() || !b.Valid(n.Period) })
+	return !slices.ContainsFunc(head.Names, func(n rules.Name) bool { return !b.records[n].whole() || !b.valid(b.records[n]) })
 }
 
 // Approve says whether a head which Holds covers all that has been owed since some time, and so deserves a vote.

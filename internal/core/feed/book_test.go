@@ -10,6 +10,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/feed"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -27,7 +28,7 @@ type desk struct {
 
 func newDesk() *desk {
 	disk, always := store.New(&rulestest.Log{}), func(wire.Period) bool { return true }
-	book := feed.Book{Feed: feed.New(disk, feed.Owner{Genesis: few.Genesis, Wants: always}), Valid: always}
+	book := feed.Book{Feed: feed.New(disk, feed.Owner{Genesis: few.Genesis, Wants: always}), Rosters: rulestest.Must(roster.NewChain(few.Genesis, few.Network, few.Roster))}
 	return &desk{Book: book, disk: disk, now: role.Moment{Time: clock.Time{Wall: few.Genesis.Start}, Epoch: 1}}
 }
 

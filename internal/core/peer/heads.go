@@ -30,6 +30,15 @@ func (p *Peer) announceClosing(verified rules.VerifiedUpdate) {
 	}
 }
 
+// firstUnclosed returns the oldest version whose witnesses may have to sign before the one in force can have firm heads.
+func (p *Peer) firstUnclosed() uint64 {
+	r := p.rosters.At(p.now.Epoch)
+	for r != p.rosters.Oldest() && p.book().AwaitsClosing(r, p.now.Epoch) {
+		r = p.rosters.Version(r.Version - 1)
+	}
+	return r.Version
+}
+
 // soundNote is the kind of the record by which Config.TrustDisk knows whether the last run was sound. If so it has a body.
 const soundNote = wire.HeadVotes
 

@@ -30,7 +30,7 @@ func (w *Witness) propose(now role.Moment) {
 	}
 	rank, _ := w.panels.Witnesses(now.Epoch).Rank(w.seat.Self)
 	for kind := rules.BareHead; kind <= rules.ClosingHead; kind++ {
-		if w.wants(now, kind) && w.isDue(now, rank, kind) && w.book.Valid(v.Period(now.Epoch)) && w.open(now, kind) {
+		if w.wants(now, kind) && w.isDue(now, rank, kind) && rules.MaySign(w.book.Rosters, v.Period(now.Epoch), kind) && w.open(now, kind) {
 			w.proposedAt[kind] = now.Mono
 		}
 	}
@@ -94,7 +94,7 @@ func (w *Witness) slot(now role.Moment) (rank, kind int, slotted bool) {
 // open proposes a head, unless it would need an anchor that the witness lacks.
 func (w *Witness) open(now role.Moment, kind int) bool {
 	v := w.seat.Rules
-	anchor, anchored := w.book.Anchor(v.Roster, v.Previous, now.Epoch)
+	anchor, anchored := w.book.Anchor(v.Roster, now.Epoch)
 	if kind != rules.BareHead && !anchored {
 		return false
 	}

@@ -142,7 +142,7 @@ func (w *Witness) attend(now role.Moment, heard func(roster.ID) bool, checks *in
 func (w *Witness) mayJudge(head rules.Proposal) bool {
 	v, book := w.seat.Rules, w.book
 	switch {
-	case (head.Jury == rules.ClosingHead) != w.closed, !book.Valid(head.Period):
+	case (head.Jury == rules.ClosingHead) != w.closed, !rules.MaySign(book.Rosters, head.Period, head.Jury):
 		return false
 	case !book.Stores(), !book.Holds(head):
 		return false
@@ -151,7 +151,7 @@ func (w *Witness) mayJudge(head rules.Proposal) bool {
 	case head.Jury == rules.BareHead:
 		return true
 	}
-	anchor, anchored := book.Anchor(v.Roster, v.Previous, head.Epoch)
+	anchor, anchored := book.Anchor(v.Roster, head.Epoch)
 	return anchored && (anchor == nil || book.NamesAnAnchor(head))
 }
 

@@ -83,7 +83,7 @@ func (w *Witness) wants(now role.Moment, kind int) bool {
 	if kind != rules.ClosingHead || !w.closed {
 		return kind != rules.ClosingHead && !w.closed
 	}
-	_, anchored := w.book.Anchor(w.seat.Rules.Later[0], w.seat.Rules.Roster, now.Epoch+1)
+	_, anchored := w.book.Anchor(w.seat.Rules.Later[0], now.Epoch)
 	return !anchored
 }
 

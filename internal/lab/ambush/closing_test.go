@@ -1,0 +1,100 @@
+package ambush
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/lab/scene"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// giveVersion hands some peers a roster version.
+func (w *world) giveVersion(next *rulestest.Network, ids ...roster.ID) {
+	for _, id := range ids {
+		rulestest.Must(0, w.peers[id].AddRoster(next.Roster))
+	}
+	w.tick()
+}
+
+func (w *world) runIntoEpoch(epoch uint64) {
+	w.within(time.Hour, func() bool { return w.epoch() >= epoch })
+}
+
+// awaitDenials waits until some peers all deny an item that nobody has.
+func (w *world) awaitDenials(limit time.Duration, ids ...roster.ID) {
+	w.Helper()
+	rare := w.item(evidence.Stamp)
+	if !w.within(limit, func() bool { return w.verdicts(rare, ids...)["not_popular"] == len(ids) }) {
+		w.Errorf("after %v, in epoch %d, the peers say %v of an item that nobody has", limit, w.epoch(), w.verdicts(rare, ids...))
+	}
+}
+
+// Juries work through some roster changes, and no head is made, as under a release that has none.
+func TestVersionsAreClosedLongAfterTheyEnded(t *testing.T) {
+	for _, changes := range [][]uint64{{3}, {3, 11, 19}} {
+		t.Run(fmt.Sprint("changes in epochs ", changes), func(t *testing.T) {
+			w := newTown(t, 5, 20*time.Second)
+			all, next := w.Roster.IDs(), w.Network
+			w.Drop(scene.If(func(_, _ roster.ID, m wire.Message) bool {
+				return m.Kind == wire.Head && m.Version < next.Roster.Version
+			}))
+			for _, from := range changes {
+				w.runIntoEpoch(from - 1)
+				w.run(w.Genesis.Epoch - time.Second)
+				next = next.Next(from)
+				w.giveVersion(next, all...)
+			}
+			w.runIntoEpoch(next.Roster.FromEpoch + 7)
+			w.LiftAll()
+			w.restart(all...)
+			w.awaitDenials(20*time.Second, all...)
+		})
+	}
+}
+
+func TestAnOutageOverARosterChangeCostsSeconds(t *testing.T) {
+	for late := uint64(rules.Handover - 1); late <= rules.Handover+rules.Retain; late++ {
+		t.Run(fmt.Sprint("back ", late, " epochs after it"), func(t *testing.T) {
+			const change = 3
+			w := newTown(t, 5, 20*time.Second)
+			all := w.Roster.IDs()
+			w.giveVersion(w.Next(change), all...)
+			w.kill(all...)
+			w.runIntoEpoch(change + late)
+			w.restart(all...)
+			w.awaitDenials(10*time.Second, all...)
+		})
+	}
+}
+
+// Half go for good. The authorities reseed, which nobody can close, and drop them later.
+func TestTheRestDenySoonAfterAnExodusAndAReseed(t *testing.T) {
+	for name, tc := range map[string]struct {
+		reseeds []uint64
+		drop    uint64
+	}{"one reseed": {[]uint64{5}, 11}, "two": {[]uint64{5, 8}, 14}, "one long before": {[]uint64{5}, 25}} {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t, 6, 20*time.Second)
+			rest, gone, next := w.Roster.IDs()[:3], w.Roster.IDs()[3:], w.Network
+			w.kill(gone...)
+			for _, from := range tc.reseeds {
+				w.runIntoEpoch(from - roster.Notice)
+				next = next.Next(from)
+				w.giveVersion(next, rest...)
+			}
+			w.runIntoEpoch(tc.drop - roster.Notice)
+			w.giveVersion(next.Next(tc.drop, func(d *roster.Draft) {
+				for _, id := range gone {
+					rulestest.Must(0, d.Leave(id))
+				}
+			}), rest...)
+			w.runIntoEpoch(tc.drop)
+			w.awaitDenials(w.Genesis.Epoch, rest...)
+		})
+	}
+}
