@@ -153,7 +153,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	return status, err
 }
 
-// Ready returns nil if the node is current and takes observations, or else why not.
+// Ready returns nil if the node is current, has caught up and takes observations, or else why not.
 func (c *Client) Ready(ctx context.Context) error {
 	_, err := get[Standing](ctx, c, "/v1/ready")
 	return err

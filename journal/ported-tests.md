@@ -111,3 +111,4 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `gossip.TestALiarThatServesSomeUpdatesDelaysOnlyOne` | a liar that keeps some updates back delays at most the first | `…DelaysNone`: the same scene, and the first may not wait either | read: yes, and stricter |
 | `window.TestAClaimThatIsMadeAnewTakesTheOldOnesPlace` | a holder counts once across a late change of key | It demanded a count of 0 until the holder had signed again, which is the loss O8. It now demands 1 throughout | not yet read |
 | a case of `rules.TestWhatCountsOverAWindow` | a stamp dated after its holder left does not count | That too is O8, so it now counts. `TestAnOverdueReportIsNotFiled…` sees that it gets no receipt | not yet read |
+| `remember.TestSilentLiarsKeepUnlistedMailStaleOnlyBriefly`, `TestLiarsKeepUnlistedMailStaleOnlyBriefly`, and `TestMailIsNotClearedWhileALongFetchMayYetBringItsListing/only_one_has_given_it` | mail is answered within 30 s though over a third are unheard | As named, with the same limits. The members that answer now say that they are whole, as real ones that were never away do. Without that, the answer is N17. The second also wants the lookup's doubt to end | not yet read |

@@ -180,3 +180,21 @@ func TestAFolderIsUnusedOnlyUntilItsFirstStart(t *testing.T) {
 		t.Error("it is unused after a wipe")
 	}
 }
+
+// An operator replaces one disk after another, and waits each time until the node is ready.
+func TestANodeIsNotReadyWithoutItsPastListingsOnDisk(t *testing.T) {
+	tr := newTrial(t, 5*time.Minute, time.Hour)
+	tr.must(disk.Write(filepath.Join(tr.data(0), "remembered"), nil, disk.Secret))
+	tr.start(0, 1, 2, 3, 4)
+	tr.awaitReady(1, 2, 3, 4)
+	tr.until("the reason", func() bool {
+		err := tr.client(0).Ready(t.Context())
+		if err == nil {
+			t.Fatal("it is ready")
+		}
+		return strings.Contains(err.Error(), remember.ErrUnsaved.Error())
+	})
+	if status, err := tr.client(0).Status(t.Context()); !strings.Contains(fmt.Sprint(status.Warnings), remember.ErrUnsaved.Error()) {
+		t.Errorf("its warnings are %v (%v)", status.Warnings, err)
+	}
+}

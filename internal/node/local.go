@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"tallyfold.org/tallyfold/internal/mail/copies"
 	"tallyfold.org/tallyfold/internal/mail/judge"
 	"tallyfold.org/tallyfold/internal/mail/known"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/node/api"
 	"tallyfold.org/tallyfold/internal/node/home"
@@ -57,7 +59,9 @@ func (n *node) startLocal(ctx context.Context, running *sync.WaitGroup) {
 		standing, _ := n.driver.Standing()
 		return standing.Tempo
 	}
-	fetch := n.local.Past.FetchMissed(remember.Network{Current: current, Past: past, Draw: n.drawMembers, StartOf: n.home.Genesis.StartOf, Tempo: tempo})
+	fetch := n.local.Past.FetchMissed(remember.Network{
+		Current: current, Past: past, Draw: n.drawMembers, Unanswering: n.unansweringMembers, StartOf: n.home.Genesis.StartOf, Tempo: tempo,
+	})
 	running.Go(func() { follow(ctx) })
 	running.Go(func() { fetch(ctx) })
 	running.Go(func() { n.local.Pleas.Keep(ctx) })
@@ -96,7 +100,12 @@ func (n *node) drawMembers() (members []remember.Ask, peers int) {
 			page, err := n.mesh.FetchPast(ctx, member.ID, member.Address, member.Key, query)
 			// It may have changed over already.
 			if next, stays := n.chain.Load().Latest().Member(member.ID); err != nil && stays && (next.Address != member.Address || next.Key != member.Key) {
-				return n.mesh.FetchPast(ctx, next.ID, next.Address, next.Key, query)
+				page, err = n.mesh.FetchPast(ctx, next.ID, next.Address, next.Key, query)
+			}
+			if err == nil {
+				n.unanswering.Delete(member.ID)
+			} else if ctx.Err() != context.Canceled { // Or another was only quicker.
+				n.unanswering.Store(member.ID, nil)
 			}
 			return page, err
 		})
@@ -105,6 +114,14 @@ func (n *node) drawMembers() (members []remember.Ask, peers int) {
 		}
 	}
 	return members, inForce.Len()
+}
+
+// unansweringMembers is [remember.Network.Unanswering].
+func (n *node) unansweringMembers() []roster.ID {
+	return slices.DeleteFunc(slices.Clone(n.chain.Load().Latest().IDs()), func(id roster.ID) bool {
+		_, failed := n.unanswering.Load(id)
+		return !failed
+	})
 }
 
 func keepSaving(ctx context.Context, save func() error, log *slog.Logger) {

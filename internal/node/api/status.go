@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/node/health"
 	"tallyfold.org/tallyfold/internal/node/link"
+	"tallyfold.org/tallyfold/internal/node/remember"
 	"tallyfold.org/tallyfold/internal/program"
 	"tallyfold.org/tallyfold/internal/rules"
 )
@@ -64,6 +66,12 @@ func (s *server) describeAt(at answer.Moment) client.Status {
 	s.describeLinks(&status, facts.InForce)
 	facts.Status, facts.ClockIsWrong, facts.UpdateAge = status, own.ClockIsWrong, own.UpdateAge
 	facts.PastUnreadable, facts.PastUnfetched = s.local.Past.Doubts(time.Now())
+	if err := s.local.Past.Whole(time.Now()); errors.Is(err, remember.ErrUnsaved) {
+		facts.PastUnsaved = err
+	}
+	if facts.PastUnfetched {
+		facts.PastAwaits = s.local.Past.Awaits()
+	}
 	if refused := s.mailRefused.Load(); refused != nil {
 		facts.MailRefused = *refused
 	}
@@ -96,7 +104,8 @@ func (s *server) describeLinks(status *client.Status, inForce *roster.Roster) {
 }
 
 func (s *server) ready(*http.Request) (any, error) {
-	switch status := s.describe(); {
+	status := s.describe()
+	switch past := s.local.Past.Whole(time.Now()); {
 	case status.Epoch == 0:
 		return nil, fmt.Errorf("%w: %s", peer.ErrNoEpoch, status.Why)
 	case status.Stale:
@@ -105,6 +114,8 @@ func (s *server) ready(*http.Request) (any, error) {
 		return nil, refuse(http.StatusServiceUnavailable, "this node's disk has failed: %s", status.DiskError)
 	case status.CatchingUp:
 		return nil, refuse(http.StatusServiceUnavailable, "this node is still catching up with its committee")
+	case past != nil:
+		return nil, refuse(http.StatusServiceUnavailable, "%v", past)
 	default:
 		return status.Standing, nil
 	}

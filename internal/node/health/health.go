@@ -40,6 +40,9 @@ type Facts struct {
 	// PastUnreadable says that a file of past listings cannot be read, and PastUnfetched that a long fetch has yet to bring some.
 	PastUnreadable bool
 	PastUnfetched  bool
+	// PastAwaits has the members that the fetch cannot reach, and PastUnsaved is why past listings cannot be written.
+	PastAwaits  []roster.ID
+	PastUnsaved error
 }
 
 // MaxSeedAge is how long a seed should serve. The longer it does, the more juries
@@ -169,8 +172,13 @@ func (f Facts) shortWindow() *client.Trouble {
 
 func (f Facts) pastInDoubt() *client.Trouble {
 	switch {
+	case f.PastUnsaved != nil:
+		return finding("disk", "free some space; if this lasts, restart the node", "%v", f.PastUnsaved)
 	case f.PastUnreadable:
 		return finding("disk", "the node's log names the file in data/remembered; if this lasts, delete it, and its listings are fetched again", "some past listings cannot be read, so unlisted mail may be stale")
+	case f.PastUnfetched && !f.Status.Stale && len(f.PastAwaits) > 0:
+		return finding("catching_up", "wait, or ask their operators to start them, or the authorities to drop them",
+			"unlisted mail is stale until past listings have been fetched, and peers %v do not answer for theirs", f.PastAwaits)
 	case f.PastUnfetched && !f.Status.Stale:
 		return finding("catching_up", "wait; a full week's take 35 minutes. If it lasts, bring back the members that are away", "past listings are being fetched, and until then unlisted mail is stale")
 	}

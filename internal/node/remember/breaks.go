@@ -34,6 +34,22 @@ type hearsay struct {
 	// polled has those of drawn members that have answered every query so far. A silent one costs its patience only once.
 	polled        []Ask
 	drawn, enough int
+	// said is what those have said of themselves, in their last pages.
+	said words
+}
+
+// vouched says that an honest member which lacks nothing has answered. So all that was listed has been named.
+func (h *hearsay) vouched() bool { return h.said.whole >= h.enough }
+
+// blinded says whether so many unheard members could have a listing that nobody has named.
+func (h *hearsay) blinded(unheard int) bool { return unheard >= h.enough && !h.vouched() }
+
+// forgetful returns how many of those who answered may have had a note, and lost it. Unless others vouch, they deny no more than the unheard do.
+func (h *hearsay) forgetful() int {
+	if h.vouched() {
+		return 0
+	}
+	return h.said.forgot
 }
 
 // draw has members to poll, and returns the size of their pages.
@@ -47,7 +63,9 @@ func (h *hearsay) draw(net Network) (kiB uint8) {
 
 // hear says whether half of the drawn members have answered. If not, the next draw is a new one.
 func (h *hearsay) hear(ctx context.Context, net Network, q query, take func(page)) bool {
+	h.said = words{}
 	h.polled, _ = net.canvass(ctx, h.polled, askedAtOnce, q, func(p page) bool {
+		h.said.add(p.word)
 		take(p)
 		return false
 	})
@@ -81,11 +99,11 @@ func (w *walk) lookBehind(ctx context.Context, ref rules.Ref) bool {
 	for given, count := range givers {
 		if count >= w.enough {
 			w.want(given)
-		} else if count+unheard >= w.enough && w.needs(given) && own.summaries[given] == nil {
+		} else if count+unheard+w.forgetful() >= w.enough && w.needs(given) && own.summaries[given] == nil {
 			w.doubt(told, given)
 		}
 	}
-	w.blind = w.blind || unheard >= w.enough
+	w.blind = w.blind || w.blinded(unheard)
 	slices.Sort(w.rumours)
 	w.rumours = slices.Compact(w.rumours)
 	return true
@@ -93,7 +111,7 @@ func (w *walk) lookBehind(ctx context.Context, ref rules.Ref) bool {
 
 func (w *walk) doubt(told map[rules.Ref][]byte, given rules.Ref) {
 	s, _ := rules.ReadSummary(told[given]) // It has been read before.
-	w.blind = w.blind || slices.ContainsFunc(s.Earlier, func(r rules.Ref) bool { return w.needs(r) && told[r] == nil })
+	w.blind = w.blind || !w.vouched() && slices.ContainsFunc(s.Earlier, func(r rules.Ref) bool { return w.needs(r) && told[r] == nil })
 	for _, n := range s.Notes[:min(len(s.Notes), maxRumours-len(w.rumours))] {
 		w.rumours = append(w.rumours, n.Hash)
 	}

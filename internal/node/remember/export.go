@@ -34,7 +34,7 @@ func (s *Store) Hashes(from uint64, now time.Time) (hashes []uint64, next uint64
 	}
 	lacks := s.lacksAny(now)
 	s.mu.RLock()
-	lacks = lacks || !s.loaded || s.closed || s.unlisted || s.unreadSince(now.Add(-MaxAge))
+	lacks = lacks || !s.loaded || s.closed || s.unlisted || s.overflowed || s.unreadSince(now.Add(-MaxAge))
 	for hash, at := range s.pending {
 		keep(note{hash, at})
 	}
@@ -53,7 +53,7 @@ func (s *Store) Hashes(from uint64, now time.Time) (hashes []uint64, next uint64
 }
 
 func (s *Store) lacksAny(now time.Time) bool {
-	possibly, _ := s.lacks(0, now)
+	possibly := s.lacks(0, now)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return possibly || len(s.gaps.rumours) > 0 && now.Sub(s.gaps.foundAt) <= MaxAge

@@ -3,6 +3,7 @@ package remember
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -51,17 +52,17 @@ func (s *Store) Follow(l List, stale func() bool, startOf func(epoch uint64) tim
 	return f.run
 }
 
-// Save returns once Follow has tried to write all that the list has had so far. It returns false if ctx is done first.
+// Save has Follow write all that the list has had so far, and says whether that is on disk.
 func (s *Store) Save(ctx context.Context) bool {
-	tried := make(chan struct{})
+	tried := make(chan bool, 1)
 	select {
 	case s.saves <- tried:
 	case <-ctx.Done():
 		return false
 	}
 	select {
-	case <-tried:
-		return true
+	case saved := <-tried:
+		return saved
 	case <-ctx.Done():
 		return false
 	}
@@ -71,15 +72,17 @@ func (f *follower) run(ctx context.Context) {
 	defer f.store.Close()
 	flushes := time.NewTicker(f.epoch())
 	defer flushes.Stop()
-	var saving []chan struct{}
+	var saving []chan bool
 	for {
 		if f.poll(); saving != nil && f.heldSince.IsZero() && !f.givesWay() {
-			f.flush()
+			saved := f.flush()
 			flushes.Reset(f.epoch() * 3 / 2) // The log loses an epoch in each, and one flush will do.
 			for _, tried := range saving {
-				close(tried)
+				tried <- saved
 			}
 			saving = nil
+		} else if f.store.hasFetched() {
+			f.flush()
 		}
 		select {
 		case <-chime.Next(pollEvery):
@@ -219,18 +222,39 @@ func (f *follower) makeRoom() {
 	}
 }
 
-func (f *follower) flush() {
+// flush says whether all that the store has been given is on disk.
+func (f *follower) flush() (saved bool) {
 	f.flushedAt, f.patience = time.Now(), time.Minute+rand.N(2*time.Minute)
-	err := f.store.Flush()
-	if err := f.store.archive.flush(); err != nil {
-		f.log.Warn("some past listings will have no certificate; free some space, or delete a file that cannot be read", "error", err)
+	s := f.store
+	s.mu.RLock()
+	walked := s.gaps.walked
+	s.mu.RUnlock()
+	err := s.Flush()
+	f.failing = err != nil
+	if err = cmp.Or(err, s.archive.flush()); err != nil {
+		f.log.Warn("past listings cannot be written, so the log that has them is kept; free some space, or delete a file that cannot be read", "error", err)
 	}
-	if f.store.unread != nil {
-		f.log.Warn("some past listings cannot be read; if that lasts, delete their file, and they are fetched again", "error", f.store.unread)
+	if s.unread != nil {
+		f.log.Warn("some past listings cannot be read; if that lasts, delete their file, and they are fetched again", "error", s.unread)
 	}
-	if f.failing = err != nil; f.failing {
-		f.log.Warn("new listings will be forgotten at a restart; free some space", "error", err)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil && s.overflowed {
+		err = errOverflowed
 	}
+	if err != nil {
+		s.unsaved = fmt.Errorf("%w: %w", ErrUnsaved, err)
+		return false
+	}
+	s.unsaved, s.gaps.saved = nil, walked
+	return true
+}
+
+// hasFetched says whether only a flush keeps the store from being whole.
+func (s *Store) hasFetched() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.unsaved == nil && s.gaps.saved.Before(s.gaps.walked)
 }
 
 func (s *Store) crowded() bool {

@@ -11,8 +11,9 @@ import (
 	"time"
 )
 
-// onHead has a member go by the network's newest head.
+// onHead has a member go by the network's newest head. It has been away too, but has kept its disk.
 func (a *absence) onHead(member *Store) *Store {
+	member.lacksFrom = 2
 	member.FetchMissed(a.network())
 	return member
 }

@@ -13,13 +13,12 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 const (
-	// maxDoubt is for how long mail waits for the members that went unheard at a break.
-	maxDoubt = 2 * patience
 	// lookEvery is short, since lookups are in doubt from the moment that a node which was away is current. It holds while a node is stale or fetching.
 	lookEvery = pollEvery / 10
 
@@ -41,6 +40,8 @@ type Network struct {
 	// Draw returns Drawn other members at random, or all of them, and the size of the roster.
 	Draw    func() (members []Ask, peers int)
 	StartOf func(epoch uint64) time.Time
+	// Unanswering returns the members whose last page failed to come.
+	Unanswering func() []roster.ID
 	// Tempo, if set, returns how many times slower the node's machine or neighbours need it to poll.
 	Tempo func() float64
 
@@ -63,6 +64,8 @@ type gaps struct {
 	lost bool
 	// foundAt is when the last gap was found. walked is that of the last gap whose walk has ended, and filled the same if that decided all but its rumours.
 	foundAt, walked, filled time.Time
+	// saved is what walked was when the last flush that succeeded began.
+	saved time.Time
 	// rumours are those of that walk.
 	rumours []uint64
 }
@@ -91,29 +94,28 @@ func (s *Store) doubt() string {
 	return ""
 }
 
-// Lacks says whether an item may have a note that has yet to be fetched. It must be asked before [Store.Search].
-// After an outage of the whole network, liars can keep that so for a week, so no mail must depend on it.
-func (s *Store) Lacks(item evidence.Item, now time.Time) bool {
-	possibly, _ := s.lacks(hashOf(item), now)
-	return possibly
-}
+// Lacks says whether an item may have a note that has yet to be fetched.
+func (s *Store) Lacks(item evidence.Item, now time.Time) bool { return s.lacks(hashOf(item), now) }
 
-// lacks says possibly until all is decided. Mail goes by likely, which ends sooner for a hash that no member has given.
-func (s *Store) lacks(hash uint64, now time.Time) (possibly, likely bool) {
+func (s *Store) lacks(hash uint64, now time.Time) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	g := &s.gaps
-	if g.current == nil {
-		return false, false
-	}
-	if epoch, _ := g.current(); g.found(epoch, s.doubt()) {
-		s.look()
-		return true, true
-	}
-	age := now.Sub(g.foundAt)
 	_, rumoured := slices.BinarySearch(g.rumours, hash)
-	possibly = (g.filled.Before(g.foundAt) || rumoured) && age <= MaxAge
-	return possibly, possibly && (g.walked.Before(g.foundAt) || rumoured || age <= maxDoubt)
+	return s.hasNewGap() || (g.filled.Before(g.foundAt) || rumoured) && now.Sub(g.foundAt) <= MaxAge
+}
+
+// hasNewGap says whether there is one that keepFetching has yet to find, and then wakes that. The caller holds mu.
+func (s *Store) hasNewGap() bool {
+	if s.gaps.current == nil {
+		return false
+	}
+	epoch, _ := s.gaps.current()
+	found := s.gaps.found(epoch, s.doubt())
+	if found {
+		s.look()
+	}
+	return found
 }
 
 // FetchMissed comes after Follow, and before any answer: from then on [Store.Search] admits what the store may lack.
@@ -140,7 +142,7 @@ func (s *Store) keepMending(ctx context.Context, net Network) {
 	for wait := quickRetry; sleep(ctx, wait); wait = min(2*wait, max(epoch, time.Minute)) {
 		_, current := net.Current()
 		past, w := net.Past(), walk{store: s, net: net, since: time.UnixMilli(mended.TimeMS).Add(-epoch)}
-		settled := current && s.doubt() == "" && s.fetchingFor(time.Now()) == 0
+		settled := current && s.doubt() == "" && !s.walking()
 		if settled && past != nil && (past[0] == mended || w.run(ctx, past)) {
 			mended = past[0]
 			s.moveTo(past, time.Now().Add(-(rules.Retain+2)*epoch), true) // A listing may be noted after its summary came.
@@ -148,14 +150,11 @@ func (s *Store) keepMending(ctx context.Context, net Network) {
 	}
 }
 
-// fetchingFor returns for how long all unlisted mail has waited for a walk, or 0.
-func (s *Store) fetchingFor(now time.Time) time.Duration {
+// walking says whether the last gap's first walk has yet to end.
+func (s *Store) walking() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if age := now.Sub(s.gaps.foundAt); s.gaps.walked.Before(s.gaps.foundAt) && age <= MaxAge {
-		return age
-	}
-	return 0
+	return s.gaps.walked.Before(s.gaps.foundAt)
 }
 
 func (s *Store) keepFetching(ctx context.Context, net Network) {

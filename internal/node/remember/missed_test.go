@@ -15,10 +15,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tallyfold.org/tallyfold/internal/core/list"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
 )
+
+// maxDoubt is for how long liars may keep mail waiting.
+const maxDoubt = 2 * patience
 
 // absence is a node among nine other members, of which three can lie. Epochs last a minute, and the clock is synctest's.
 type absence struct {
@@ -576,7 +578,7 @@ func TestOnlyWhatTheUnheardCouldDecideStaysInDoubt(t *testing.T) {
 func TestLiarsKeepUnlistedMailStaleOnlyBriefly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newAbsence(t)
-		a.member(5, DefaultBudgetBytes)
+		a.neverAway(a.member(5, DefaultBudgetBytes))
 		a.outage()
 		lie := giving(rules.Summary{TimeMS: a.began.UnixMilli() + 1, Earlier: []rules.Ref{{TimeMS: a.began.UnixMilli()}}})
 		a.members = append(a.members, lie, lie, lie, func(context.Context, []byte) ([]byte, error) { return nil, errors.New("down") })
@@ -585,8 +587,8 @@ func TestLiarsKeepUnlistedMailStaleOnlyBriefly(t *testing.T) {
 		time.Sleep(maxDoubt)
 		for range 100 {
 			time.Sleep(3 * time.Second)
-			if _, _, whole := s.Search(item(0), time.Now()); !whole || !s.Lacks(item(0), time.Now()) {
-				t.Fatalf("mail gets an answer: %v; a lookup admits the doubt: %v", whole, s.Lacks(item(0), time.Now()))
+			if _, _, whole := s.Search(item(0), time.Now()); !whole || s.Lacks(item(0), time.Now()) {
+				t.Fatalf("mail gets an answer: %v; a lookup is in doubt: %v", whole, s.Lacks(item(0), time.Now()))
 			}
 		}
 	})
@@ -643,7 +645,7 @@ func TestMailIsNotClearedWhileALongFetchMayYetBringItsListing(t *testing.T) {
 	for name, story := range map[string]struct {
 		have, down int
 		hang       bool
-		// rest says that other mail is answered meanwhile.
+		// rest says that the other members were never away, so that other mail is answered meanwhile.
 		rest bool
 	}{
 		"most refuse":             {have: 9, down: 6},
@@ -655,7 +657,9 @@ func TestMailIsNotClearedWhileALongFetchMayYetBringItsListing(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				a, back := newAbsence(t), time.Now().Add(20*time.Minute)
 				a.add(a.member(story.have, DefaultBudgetBytes), 0, 1, a.began)
-				a.member(9-story.have, DefaultBudgetBytes)
+				if others := a.member(9-story.have, DefaultBudgetBytes); story.rest {
+					a.neverAway(others)
+				}
 				a.down(0, story.down, story.hang, back)
 				a.outage()
 				s, stop := a.start()
@@ -736,7 +740,7 @@ func TestALongFetchIsHeardToItsEndUnderChurn(t *testing.T) {
 func TestSilentLiarsKeepUnlistedMailStaleOnlyBriefly(t *testing.T) {
 	eitherWay(t, func(t *testing.T, then func(*absence)) {
 		a, never := newAbsence(t), time.Now().Add(MaxAge)
-		a.member(9, DefaultBudgetBytes)
+		a.neverAway(a.member(9, DefaultBudgetBytes))
 		a.down(0, 3, true, never)
 		a.down(3, 4, false, never)
 		then(a)
@@ -832,11 +836,8 @@ func onlyTheAbsentRemember(t *testing.T, then func(*absence)) {
 	})
 }
 
-// The same, but no hash leads to the listing. The node cannot tell this from the silent liars above.
+// The same, but no hash leads to the listing. Unlike the members above, those who answer do not say that they are whole.
 func TestMailIsNotClearedOfWhatOnlyAbsentMembersRememberFromBeforeAnOutage(t *testing.T) {
-	if knownbug.Open(t, "N17", `mail is told that there was no such listing`) {
-		return
-	}
 	onlyTheAbsentRemember(t, (*absence).outage)
 }
 

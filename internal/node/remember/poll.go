@@ -58,7 +58,7 @@ func (s *Store) pageOfLoose(q query) ([]byte, error) {
 	}
 	s.loose.mu.Unlock()
 	s.mu.RLock()
-	incomplete := !s.loaded || s.closed || s.unlisted || len(s.held) > 0 || len(s.pending) >= maxPending || s.unreadSince(time.Unix(int64(since), 0))
+	incomplete := !s.loaded || s.closed || s.unlisted || len(s.held) > 0 || s.overflowed || s.unreadSince(time.Unix(int64(since), 0))
 	for hash, at := range s.pending {
 		take(note{hash, at}, all)
 	}
@@ -108,7 +108,7 @@ func (s *Store) poll(ctx context.Context, net Network, since time.Time, walked <
 		}
 		pacers := h.enough
 		if credit > 0 { // What so many give, the unheard could decide.
-			pacers -= h.drawn - len(pages)
+			pacers -= h.drawn - len(pages) + h.forgetful()
 		}
 		notes, last := h.agreed(pages, from, pacers)
 		credit += 2*len(notes) - q.room()
@@ -170,7 +170,7 @@ func (h *hearsay) agreed(pages []page, from uint64, pacers int) (notes []note, l
 	unheard := h.drawn - len(pages)
 	last = ends[max(0, min(pacers, len(pages))-1)]
 	short, _ := slices.BinarySearch(ends, last)
-	h.blind = h.blind || unheard+short >= h.enough
+	h.blind = h.blind || h.blinded(unheard) || short > 0 && unheard+short >= h.enough
 	for hash, given := range times {
 		if hash > last {
 			continue
@@ -178,7 +178,7 @@ func (h *hearsay) agreed(pages []page, from uint64, pacers int) (notes []note, l
 		if short, _ := slices.BinarySearch(ends, hash); len(given) >= h.enough {
 			slices.Sort(given)
 			notes = append(notes, note{hash, given[len(given)-h.enough]})
-		} else if len(given)+unheard+short >= h.enough {
+		} else if len(given)+unheard+short+h.forgetful() >= h.enough {
 			h.rumours = append(h.rumours, hash)
 		}
 	}

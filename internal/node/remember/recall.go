@@ -19,7 +19,7 @@ const (
 // Unless it says whole, some file was not read or a fetch has yet to settle it, and there may be a note, or a later one.
 func (s *Store) Search(item evidence.Item, now time.Time) (age time.Duration, ok, whole bool) {
 	hash := hashOf(item)
-	_, lacks := s.lacks(hash, now) // A note is taken before its gap is called filled.
+	lacks := s.lacks(hash, now) // A note is taken before its gap is called filled.
 	var unnoted uint32
 	if f := s.follower.Load(); f != nil { // It is read first, as it is noted before it is let go.
 		if unnoted = f.unnoted(item); unnoted > 0 && !f.stands(item, unnoted) {
@@ -44,7 +44,7 @@ func (s *Store) Keep(item evidence.Item) {
 // latest returns 0 for a hash that has no note. While an earlier search is overdue, it does not go to the disk at all.
 func (s *Store) latest(hash uint64, now time.Time) (at uint32, whole bool) {
 	s.mu.RLock()
-	pending, files, unlisted := s.pending[hash], len(s.generations), s.unlisted || s.closed
+	pending, files, unlisted := s.pending[hash], len(s.generations), s.unlisted || s.closed || s.overflowed
 	s.mu.RUnlock()
 	if files == 0 || s.overdue.Load() > 0 {
 		return pending, files == 0 && !unlisted
@@ -98,9 +98,10 @@ func (s *Store) find(hash uint64, now time.Time, read blockReader) (at uint32, e
 // Doubts says what keeps Search from being whole for more than a moment: a file that cannot be read,
 // or a fetch that has lasted over a minute.
 func (s *Store) Doubts(now time.Time) (unreadable, unfetched bool) {
-	unfetched = s.fetchingFor(now) > time.Minute
 	s.mu.RLock()
 	defer s.mu.RUnlock()
+	age := now.Sub(s.gaps.foundAt)
+	unfetched = s.gaps.filled.Before(s.gaps.foundAt) && age > time.Minute && age <= MaxAge
 	unreadable = s.unlisted || s.unreadSince(now.Add(-MaxAge))
 	for _, g := range s.generations {
 		unreadable = unreadable || g.failed.Load() && now.Sub(time.Unix(int64(g.newest), 0)) <= MaxAge

@@ -44,16 +44,22 @@ type walk struct {
 	hearsay
 }
 
-// run says whether it came to its end.
+// run says whether it came to its end. A summary that is withheld holds up no other.
 func (w *walk) run(ctx context.Context, from []rules.Ref) bool {
 	w.own, w.pace = w.store.archive.reader(), newPace()
-	for w.want(from...); len(w.wanted) > 0 && ctx.Err() == nil; {
-		ref := w.next()
-		for tries := 0; w.needs(ref) && !w.visit(ctx, ref, tries > 0); tries++ {
-			if !w.forGap || !sleep(ctx, quickRetry/2) {
-				return false
-			}
-			w.own = w.store.archive.reader()
+	var awaited []rules.Ref
+	for w.want(from...); len(w.wanted)+len(awaited) > 0 && ctx.Err() == nil; {
+		var ref rules.Ref
+		if len(w.wanted) == 0 {
+			ref, awaited = awaited[0], awaited[1:]
+		} else if ref = w.next(); !w.needs(ref) || w.visit(ctx, ref, false) {
+			continue
+		}
+		if !w.forGap || !sleep(ctx, quickRetry/2) {
+			return false
+		}
+		if w.own = w.store.archive.reader(); w.needs(ref) && !w.visit(ctx, ref, true) {
+			awaited = append(awaited, ref)
 		}
 	}
 	return ctx.Err() == nil
@@ -118,7 +124,7 @@ type outcome int
 
 const (
 	given outcome = iota
-	// withheld says that those who did not answer may have it, and lost that all have answered.
+	// withheld says that those who did not answer may have it, and lost that all have answered, or more who are whole than can be lying.
 	withheld
 	lost
 	// forgotten says that more members than can be lying have had no room for it.
@@ -127,11 +133,9 @@ const (
 
 // fetch has the page hold a summary. Members take turns, so a liar that gives little costs only its own.
 func (w *walk) fetch(ctx context.Context, ref rules.Ref) outcome {
-	answers, forgot := 0, 0
+	var said words
 	take := func(p page) bool {
-		if answers++; p.noRoom {
-			forgot++
-		}
+		said.add(p.word)
 		w.page = p
 		return w.pace.WaitN(ctx, queryBytes+p.bytes) != nil || p.summaries[ref] != nil
 	}
@@ -142,14 +146,14 @@ func (w *walk) fetch(ctx context.Context, ref rules.Ref) outcome {
 		return given
 	}
 	drawn, peers := w.net.Draw()
-	answers, forgot = 0, 0
+	said = words{}
 	_, w.members = w.net.canvass(ctx, drawn, 1, query{From: ref, KiB: pageKiB}, take)
 	switch {
 	case w.page.summaries[ref] != nil:
 		return given
-	case forgot >= enoughOf(peers):
+	case said.noRoom >= enoughOf(peers):
 		return forgotten
-	case answers == len(drawn):
+	case said.all == len(drawn) || said.whole >= enoughOf(peers):
 		return lost
 	}
 	return withheld
