@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -146,4 +147,15 @@ func TestSleepersOutliveTheKeptVersions(t *testing.T) {
 		}
 	}
 	checkOneChain(n)
+}
+
+func TestAnAuthorityOutlivesAHangup(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, *epoch)
+	n.found(4, 4)
+	n.await("the founders to be ready", 5, n.allReady)
+	for _, a := range n.authorities {
+		n.check(a.process.Process.Signal(syscall.SIGHUP))
+	}
+	n.vote(func(r *roster.Roster) bool { return r.Sizes.PlannedMail == 28 }, "size", "planned_mail=28")
 }

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os/signal"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -45,6 +47,7 @@ A later authority names the network's link, and has a vote once the others have 
 	}
 	log := newLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		signal.Ignore(syscall.SIGHUP) // Log rotation sends it, and so does a terminal that closes.
 		if _, err := service.ReadConfig(*dir); err != nil {
 			return err
 		}
@@ -136,6 +139,9 @@ you believe runs one honest peer: nothing else keeps liars under a third.`,
 				var secret [32]byte
 				rand.Read(secret[:])
 				link.Invitation = change.Invite(folder.Network, keys[0], secret, time.Now().Add(valid), config.Approve)
+				if latest := folder.Roster(0); latest != nil {
+					link.Invitation = link.Invitation.After(folder.Network, keys[0], latest.Version)
+				}
 				fmt.Fprintln(cmd.OutOrStdout(), link)
 			}
 			return nil

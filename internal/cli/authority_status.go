@@ -51,6 +51,15 @@ func describeAuthority(out io.Writer, status service.Status) {
 	if status.Voters < status.Quorum {
 		fmt.Fprintf(out, "NO QUORUM: only %d can vote, so the roster cannot change. The network goes on under this one.\n", status.Voters)
 	}
+	if status.Stuck != "" {
+		fmt.Fprintf(out, "It cannot vote: %s\n", status.Stuck)
+	}
+	if status.Behind > 0 {
+		fmt.Fprintf(out, "It signs nothing, since members have roster %d. Copy rosters/ from one that is up to date, and restart.\n", status.Behind)
+	}
+	for _, c := range status.SetAside {
+		fmt.Fprintf(out, "Your vote to %v is set aside: it may have been carried or withdrawn since. Give it again, or with --withdraw.\n", c)
+	}
 	if status.CutOff {
 		fmt.Fprintln(out, cutOffWarning)
 	}
@@ -110,8 +119,8 @@ One whose folder is a copy waits likewise; if that is the only authority, it wai
 Resume gives your word that the folder has every version and vote that it ever signed. If not,
 this can split the network: first copy rosters/ from a member that is up to date, and restart.
 
-It also gives up any record that the authority still lacks. The invitations that were spent in
-that version can then be used again, and the peers that it dropped need new ones.`,
+It also gives up any record that the authority still lacks. All invitations from before the latest
+version are then refused, and the peers that the lost one dropped need new ones.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if _, err := service.Ask(cmd.Context(), *dir); err != nil {

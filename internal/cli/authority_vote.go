@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -71,6 +70,9 @@ A CARD may stand for its KEY.`,
 		Example: "  tallyfold authority vote add-authority card.json",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if _, err := service.ReadConfig(*dir); err != nil {
+				return err
+			}
 			folder, err := remote.OpenFolder(*dir)
 			if err != nil {
 				return err
@@ -80,7 +82,7 @@ A CARD may stand for its KEY.`,
 				return err
 			}
 			if withdraw {
-				return os.Remove(service.MotionPath(*dir, c))
+				return service.Withdraw(*dir, c)
 			}
 			latest := folder.Roster(0)
 			if latest == nil {
@@ -102,7 +104,7 @@ A CARD may stand for its KEY.`,
 			return nil
 		},
 	}
-	cmd.Flags().BoolVar(&withdraw, "withdraw", false, "take the vote back; a version that is being made may still count it")
+	cmd.Flags().BoolVar(&withdraw, "withdraw", false, "take the vote back; a version that is begun within three epochs may still count it")
 	return cmd
 }
 

@@ -90,7 +90,7 @@ func (o draftOptions) run(cmd *cobra.Command) error {
 			o.sizes.Rare = d.Rare
 		}
 	}
-	o.sizes.Window = d.Window
+	o.sizes = o.sizes.Following(latest)
 	if o.sizes, err = o.window.choose(o.sizes, g.Epoch); err != nil {
 		return err
 	}

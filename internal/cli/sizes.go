@@ -36,8 +36,7 @@ func describeSizes(out io.Writer, r *roster.Roster) {
 		fmt.Fprintf(out, "  later versions keep popular_ppm %d and rare_ppm %d, where 0 is the default\n", t.PopularPPM, t.RarePPM)
 	}
 	describeWindow(out, s, n)
-	defaults := roster.DefaultSizes(n, popular, rare)
-	defaults.Window = s.Window
+	defaults := roster.Choices{Popular: popular, Rare: rare}.Following(r).Usual(n)
 	usual := defaults.Fields()
 	for i, f := range s.Fields() {
 		if *f.Value != *usual[i].Value {

@@ -24,9 +24,11 @@ const (
 
 // Ballot is what one authority wants in the next version.
 type Ballot struct {
-	Authority int         `json:"authority"` // its place in the policy
-	Changes   []Change    `json:"changes,omitempty"`
-	Absent    []roster.ID `json:"absent,omitempty"` // the peers to Drop, ascending
+	Authority int `json:"authority"` // its place in the policy
+	// Epoch is that in which it was cast. An authority casts its ballot anew in each, so that a silent one's lapses.
+	Epoch   uint64      `json:"epoch,omitempty"`
+	Changes []Change    `json:"changes,omitempty"`
+	Absent  []roster.ID `json:"absent,omitempty"` // the peers to Drop, ascending
 	// Reseed asks for a version even if no change has a quorum.
 	Reseed bool `json:"reseed,omitempty"`
 	// Early asks for no version yet. The ballot counts only if a quorum of others do.
@@ -92,8 +94,8 @@ func (b *Base) Verify(ballot Ballot) bool {
 type Outcome struct {
 	Draft   *roster.Roster // its first epoch is yet to be chosen
 	Changes []Change       // those that were made
-	Voters  []int          // the authorities whose ballots were counted
-	Records [][]byte       // of those, encoded; whoever signs the version must have them on its disk
+	Ballots []Ballot       // those that were counted
+	Records [][]byte       // of the changes, encoded; whoever signs the version must have them on its disk
 }
 
 // Bundle encodes ballots, which are by ascending authority, for Count.
@@ -134,9 +136,7 @@ func (b *Base) Count(bundle []byte) (*Outcome, error) {
 	if len(outcome.Changes) == 0 && !reseed {
 		return nil, errNoCall
 	}
-	for _, ballot := range ballots {
-		outcome.Voters = append(outcome.Voters, ballot.Authority)
-	}
+	outcome.Ballots = ballots
 	return outcome, nil
 }
 
@@ -176,7 +176,11 @@ func (b *Base) carried(ballots []Ballot) (carried []Change) {
 	for _, name := range slices.Sorted(maps.Keys(changes)) {
 		c := changes[name]
 		unapproved := c.Pass != nil && c.Pass.Approval && !slices.Contains(supporters[name], c.Pass.Giver)
-		if len(supporters[name]) < Quorum(b.Policy) || unapproved {
+		support := len(supporters[name])
+		if c.Stands() && b.Has(c) { // An authority that is silent has not withdrawn its vote.
+			support += len(b.Policy.Authorities) - len(ballots)
+		}
+		if support < Quorum(b.Policy) || unapproved {
 			continue
 		}
 		if giver, adds := c.share(); adds {

@@ -87,7 +87,7 @@ func (e enactment) changeSizes(changes []Change) (made []Change, err error) {
 			if err != nil {
 				continue
 			}
-			if s = next; !e.has(c) {
+			if s = next; !e.Has(c) {
 				made = append(made, c)
 			}
 		}

@@ -1,7 +1,6 @@
 package change
 
 import (
-	"bytes"
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
@@ -38,8 +37,15 @@ type Terms struct {
 
 // Invitation lets one peer join.
 type Invitation struct {
+	Grant
+	// Version is the giver's latest when it made the invitation, which no version up to that can have spent; or 0.
+	Version uint64
+}
+
+// Grant is the part of an invitation that every link has.
+type Grant struct {
 	Terms
-	Signature sig.Signature // the giver's, over the Terms
+	Signature sig.Signature // the giver's, over the Terms and any Version
 	Secret    [32]byte      // the seed of the Serial
 }
 
@@ -47,6 +53,7 @@ type Invitation struct {
 // applicant's key, and without its secret, so that none of them can steal it.
 type Pass struct {
 	Terms
+	Version   uint64 `json:"version,omitempty"`
 	Signature []byte `json:"signature"`
 	Binding   []byte `json:"binding"` // the Serial's signature over the applicant's key
 }
@@ -54,18 +61,32 @@ type Pass struct {
 // Invite makes an invitation out of a random secret.
 func Invite(net *sig.Network, giver *sig.PrivateKey, secret [32]byte, expires time.Time, approval bool) *Invitation {
 	terms := Terms{giver.Public(), sig.FromSeed(secret).Public(), expires.Unix(), approval}
-	return &Invitation{terms, sig.Signature(net.Sign(giver, invitationDomain, pack(terms))), secret}
+	return Invitation{Grant: Grant{Terms: terms, Secret: secret}}.After(net, giver, 0)
+}
+
+// After returns the invitation as one that was made after a version.
+func (i Invitation) After(net *sig.Network, giver *sig.PrivateKey, version uint64) *Invitation {
+	i.Version, i.Signature = version, sig.Signature(net.Sign(giver, invitationDomain, appendVersion(pack(i.Terms), version)))
+	return &i
+}
+
+func appendVersion(b []byte, version uint64) []byte {
+	if version == 0 {
+		return b
+	}
+	return binary.AppendUvarint(b, version)
 }
 
 // Apply returns the change by which the holder of a card joins.
 func (i *Invitation) Apply(net *sig.Network, c card.Card) Change {
 	binding := net.Sign(sig.FromSeed(i.Secret), passDomain, c.Key[:])
-	return Change{Kind: Join, Key: c.Key, Card: &c, Pass: &Pass{i.Terms, i.Signature[:], binding}}
+	return Change{Kind: Join, Key: c.Key, Card: &c, Pass: &Pass{i.Terms, i.Version, i.Signature[:], binding}}
 }
 
 // Verify reports whether the giver made the invitation, and its holder bound it to this key.
 func (p *Pass) Verify(net *sig.Network, applicant sig.PublicKey) bool {
-	return net.Verify(p.Giver, invitationDomain, pack(p.Terms), p.Signature) && net.Verify(p.Serial, passDomain, applicant[:], p.Binding)
+	return net.Verify(p.Giver, invitationDomain, appendVersion(pack(p.Terms), p.Version), p.Signature) &&
+		net.Verify(p.Serial, passDomain, applicant[:], p.Binding)
 }
 
 func pack(value any) []byte {
@@ -79,7 +100,7 @@ func (l Link) String() string {
 	addresses := slices.DeleteFunc(slices.Clone(l.Addresses), func(a string) bool { return card.CheckAddress(a) != nil })
 	text := fmt.Sprintf("%s%s/%x", linkPrefix, strings.Join(addresses, ","), l.Network)
 	if l.Invitation != nil {
-		text += "/" + base64.RawURLEncoding.EncodeToString(pack(l.Invitation))
+		text += "/" + base64.RawURLEncoding.EncodeToString(appendVersion(pack(l.Invitation.Grant), l.Invitation.Version))
 	}
 	return text
 }
@@ -104,8 +125,10 @@ func ParseLink(text string) (Link, error) {
 	}
 	l.Invitation = new(Invitation)
 	packed, err := base64.RawURLEncoding.DecodeString(parts[2])
-	if err != nil || binary.Read(bytes.NewReader(packed), binary.BigEndian, l.Invitation) != nil {
+	size, short := binary.Decode(packed, binary.BigEndian, &l.Invitation.Grant)
+	if err != nil || short != nil {
 		return Link{}, malformed
 	}
+	l.Invitation.Version, _ = binary.Uvarint(packed[size:]) // If that is damaged, the signature does not hold.
 	return l, nil
 }

@@ -28,7 +28,7 @@ func (b *Base) CheckMotion(c Change) error {
 		return b.Check(c)
 	case SetThresholds, SetSize:
 		_, err := b.sizing(b.Roster.Len()).with(c)
-		if err == nil && !c.Stands() && b.has(c) {
+		if err == nil && !c.Stands() && b.Has(c) {
 			err = errNoDifference(c)
 		}
 		return err
@@ -87,7 +87,7 @@ func (b *Base) sizing(peers int) sizing {
 	if _, err := chosen.Sizes(peers); err == nil { // Thresholds that were chosen for another size must not stop the network.
 		s.Choices = chosen
 	}
-	s.Window = b.Roster.Sizes.Window
+	s.Choices = s.Following(b.Roster)
 	return s
 }
 
@@ -106,8 +106,8 @@ func (s sizing) with(c Change) (sizing, error) {
 	return s, err
 }
 
-// has reports whether this version has the thresholds or the size that a change asks for.
-func (b *Base) has(c Change) bool {
+// Has reports whether this version has the thresholds or the size that a change asks for.
+func (b *Base) Has(c Change) bool {
 	held := b.Roster.Sizes
 	if c.Kind == SetThresholds {
 		return roster.ThresholdsOf(c.thresholds()) == held.Thresholds(b.Roster.Len())

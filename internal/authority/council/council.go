@@ -29,6 +29,9 @@ const minRound = 2 * time.Second
 // Round returns how long a leader has to get its proposal decided.
 func Round(g *genesis.Genesis) time.Duration { return max(g.Epoch/4, minRound) }
 
+// ballotEpochs is for how many epochs after its own a ballot counts. Its votes may have been withdrawn since.
+const ballotEpochs = 2
+
 // Config says which version is to be made, and by whom.
 type Config struct {
 	Genesis *genesis.Genesis
@@ -51,6 +54,8 @@ type State struct {
 	Restored bool `json:"restored,omitempty"`
 	// Unsure says that it has been rebooted, and has yet to find out whether from a snapshot.
 	Unsure bool `json:"unsure,omitempty"`
+	// Stuck says that it cannot save or sign what is due. The rest is then as it last could.
+	Stuck bool `json:"stuck,omitempty"`
 }
 
 // Votes is what an authority must remember through a restart.
@@ -70,6 +75,7 @@ type Council struct {
 	heard         []State          // by authority, its own too; unchecked
 	// dueRounds counts the rounds, up to lastRound, for which its own ballot has not been early.
 	dueRounds, lastRound uint64
+	epoch                uint64 // of the last Step
 
 	outcome *change.Outcome // once the members are decided
 	seeded  *roster.Roster  // once the seed is
@@ -96,13 +102,19 @@ func New(cfg Config, saved Votes) *Council {
 
 // Cast replaces this authority's ballot.
 func (c *Council) Cast(ballot change.Ballot) {
+	ballot.Epoch = c.epoch
 	ballot = c.cfg.Base.Sign(c.cfg.Key, ballot)
 	c.ballots[c.self] = &ballot
 }
 
+// isRecent says whether a ballot is at most so many epochs old. Clocks differ, so it may be of the next.
+func (c *Council) isRecent(ballot *change.Ballot, epochs uint64) bool {
+	return ballot != nil && ballot.Epoch <= c.epoch+1 && ballot.Epoch+epochs >= c.epoch
+}
+
 // Wishes returns the changes in the latest ballot of the authority at a place in the policy.
 func (c *Council) Wishes(authority int) []change.Change {
-	if ballot := c.ballots[authority]; ballot != nil {
+	if ballot := c.ballots[authority]; ballot != nil && ballot.Epoch+ballotEpochs >= c.epoch {
 		return ballot.Changes
 	}
 	return nil
@@ -112,7 +124,7 @@ func (c *Council) Wishes(authority int) []change.Change {
 func (c *Council) Hurried() bool {
 	due := 0
 	for i, ballot := range c.ballots {
-		if i != c.self && ballot != nil && !ballot.Early {
+		if i != c.self && c.isRecent(ballot, ballotEpochs) && !ballot.Early {
 			due++
 		}
 	}
@@ -149,6 +161,10 @@ func (c *Council) Recover(now time.Time) {
 // Step does what is due. It fails only if too many authorities have lied.
 func (c *Council) Step(now time.Time) (err error) {
 	round, late := c.round(now)
+	c.epoch = c.cfg.Genesis.EpochAt(now)
+	if own := c.ballots[c.self]; own != nil && own.Epoch != c.epoch {
+		c.Cast(*own)
+	}
 	if c.outcome == nil && !now.Before(c.cfg.NotBefore) {
 		if own := c.ballots[c.self]; own == nil || own.Early {
 			c.dueRounds = 0
@@ -157,8 +173,8 @@ func (c *Council) Step(now time.Time) (err error) {
 		}
 		c.members.Step(round, late, membersJudge{c})
 	}
-	if bundle := c.members.Decided(); c.outcome == nil && bundle != nil {
-		if c.outcome, err = c.cfg.Base.Count(bundle); err != nil {
+	if proposal := c.members.Decided(); c.outcome == nil && proposal != nil {
+		if c.outcome, err = c.cfg.Base.Adopt(proposal); err != nil {
 			return err
 		}
 	}
@@ -168,7 +184,7 @@ func (c *Council) Step(now time.Time) (err error) {
 	if err := c.draw(); err != nil {
 		return err
 	}
-	c.seed.Step(round, late, seedJudge{c, c.cfg.Genesis.EpochAt(now)})
+	c.seed.Step(round, late, seedJudge{c})
 	if c.seed.Decided() == nil {
 		return nil
 	}

@@ -107,7 +107,9 @@ func hideLocks(t *testing.T, name string, patient bool) {
 				for _, c := range honest {
 					ballots = append(ballots, *c.State().Ballot)
 				}
-				proposal := agree.State{Round: round, Value: change.Bundle(append(ballots, w.Sign(w.Authorities[liar], change.Ballot{})))}
+				value, _, err := w.Propose(change.Bundle(append(ballots, w.Sign(w.Authorities[liar], change.Ballot{Epoch: ballots[0].Epoch}))))
+				authoritytest.Check(t, err)
+				proposal := agree.State{Round: round, Value: value}
 				if name == "seed" { // A later first epoch than an honest leader's.
 					var draws []roster.Draw
 					for i, s := range shown {

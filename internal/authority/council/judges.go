@@ -16,29 +16,39 @@ type membersJudge struct{ *Council }
 func (j membersJudge) Propose() []byte {
 	var ballots []change.Ballot
 	for _, ballot := range j.ballots {
-		if ballot != nil {
+		if j.isRecent(ballot, ballotEpochs-1) { // An epoch may end before the others judge it.
 			ballots = append(ballots, *ballot)
 		}
 	}
-	if bundle := change.Bundle(ballots); j.Valid(bundle) {
-		return bundle
+	if proposal, outcome, err := j.cfg.Base.Propose(change.Bundle(ballots)); err == nil && j.accepts(outcome.Ballots) {
+		return proposal
 	}
 	return nil
 }
 
-// Valid puts off a bundle that lacks a ballot, or a liar that times the call for each version could lead them all, and leave
+func (j membersJudge) Valid(proposal []byte) bool {
+	outcome, err := j.cfg.Base.Review(proposal)
+	return err == nil && j.accepts(outcome.Ballots)
+}
+
+// accepts puts off a bundle that lacks a ballot, or a liar that times the call for each version could lead them all, and leave
 // out the same one. It cannot refuse it for good, since a liar can keep its own from the leaders. So one leader,
 // which is another for each version, has its turn first.
-func (j membersJudge) Valid(bundle []byte) bool {
-	outcome, err := j.cfg.Base.Count(bundle)
-	if err != nil {
-		return false
+func (j membersJudge) accepts(bundle []change.Ballot) bool {
+	var voters []int
+	for _, ballot := range bundle {
+		if !j.isRecent(&ballot, ballotEpochs) {
+			return false
+		}
+		voters = append(voters, ballot.Authority)
 	}
 	all := uint64(len(j.ballots))
 	if j.dueRounds > all+1 || uint64(j.members.Leader()) == j.cfg.Base.Roster.Version%all {
 		return true
 	}
-	return !slices.ContainsFunc(j.ballots, func(b *change.Ballot) bool { return b != nil && !slices.Contains(outcome.Voters, b.Authority) })
+	return !slices.ContainsFunc(j.ballots, func(b *change.Ballot) bool {
+		return j.isRecent(b, ballotEpochs-1) && !slices.Contains(voters, b.Authority)
+	})
 }
 
 // choice is an answer to the second question.
@@ -58,10 +68,7 @@ func decodeChoice(value []byte) (c choice, err error) {
 }
 
 // seedJudge judges the second question: which draws make the seed, and from when.
-type seedJudge struct {
-	*Council
-	epoch uint64
-}
+type seedJudge struct{ *Council }
 
 // firstEpochs returns when the version may take effect. A leader proposes
 // the middle of the range, which holds though an epoch ends during its round.

@@ -95,3 +95,26 @@ func TestPeersThatGoTogetherAreDroppedTogether(t *testing.T) {
 		}
 	}
 }
+
+// Peer 6 is off for 58 hours. The authority is then cut off from everyone, and cannot know whether it has come back.
+func TestAnAuthorityThatIsCutOffFindsNobodyAbsent(t *testing.T) {
+	const absence = 72 * time.Hour
+	var a registry.Attendance
+	a.Follow(authoritytest.New(t, 1, 7).Roster)
+	hearTheRest := func() {
+		for id := range roster.ID(6) {
+			a.Hear(id)
+		}
+	}
+	for hour := range 100 {
+		if a.Advance(time.Hour, absence); hour < 58 {
+			hearTheRest()
+		}
+		if absent := a.Absent(absence); len(absent) > 0 {
+			t.Fatalf("after %d hours it votes to drop %v", hour+1, absent)
+		}
+	}
+	if hearTheRest(); len(a.Absent(absence)) != 1 {
+		t.Errorf("once the rest have searched in vain, it votes to drop %v", a.Absent(absence))
+	}
+}

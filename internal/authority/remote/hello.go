@@ -26,6 +26,8 @@ const (
 	ChainPath = Prefix + "/chain"
 	// VersionsPath, with a number after it, has one of those as its difference from the one before.
 	VersionsPath = Prefix + "/versions/"
+	// SealPath takes a member's proof that there is a version which the authority lacks.
+	SealPath = Prefix + "/seal"
 )
 
 // Hello is a check-in, if it comes from a member, and may ask for a change to the caller's own place.
@@ -80,6 +82,8 @@ func (c *Client) Greet(ctx context.Context, hello Hello, contacts *Directory, ro
 	}
 	if difference := chain.Difference(answer.Latest + 1); difference != nil {
 		_, _ = c.do(ctx, http.MethodPost, VersionsPath, difference, MaxMessage) // Somebody else may have been quicker.
+	} else if seal, ahead := chain.SealAfter(answer.Latest); ahead {
+		_, _ = c.do(ctx, http.MethodPost, SealPath, seal.Encode(), MaxMessage) // The next hello tries again.
 	}
 	return answer, contacts.Learn(chain.Latest(), answer.Contacts...)
 }

@@ -1,7 +1,6 @@
 package service
 
 import (
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/council"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/disk"
@@ -54,28 +52,6 @@ func save(path string, value any) error { return disk.Write(path, encode(value),
 func encode(value any) []byte {
 	data, _ := json.Marshal(value) // Strings, numbers and bytes always encode.
 	return data
-}
-
-// MotionPath returns the file that has the authority in dir vote for a change. All values of one parameter
-// have the same file, so that a vote for one takes the place of any for another.
-func MotionPath(dir string, c change.Change) string {
-	subject := change.Change{Kind: c.Kind, Key: c.Key, Size: c.Size}
-	return filepath.Join(dir, motionsDir, fmt.Sprintf("%s-%.8x.json", c.Kind, sha256.Sum256(subject.Encode())))
-}
-
-// Vote has the authority in dir vote for a change, until a version makes it.
-func Vote(dir string, c change.Change) error { return save(MotionPath(dir, c), c) }
-
-func readMotions(dir string) (motions []change.Change, err error) {
-	paths, _ := fs.Glob(os.DirFS(dir), motionsDir+"/*.json") // The pattern is well formed.
-	for _, path := range paths {
-		var c change.Change
-		found, failure := load(filepath.Join(dir, path), &c)
-		if err = errors.Join(err, failure); found {
-			motions = append(motions, c)
-		}
-	}
-	return motions, err
 }
 
 // Approve has the authority in dir vote for an applicant.

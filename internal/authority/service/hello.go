@@ -149,6 +149,8 @@ func (s *service) progress(c change.Change) string {
 		return "accepted, and waiting for its operator's approval"
 	case time.Now().Before(next):
 		return "accepted, for the vote at " + next.UTC().Format(time.RFC3339)
+	case s.stuck != nil, s.isBehind():
+		return "accepted, but it cannot vote until its operator has mended it"
 	case s.restored():
 		return "accepted, but it was restored, and waits for the other authorities or its operator"
 	}

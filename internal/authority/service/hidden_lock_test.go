@@ -106,8 +106,10 @@ func TestOneLiarOfFourCannotStopEveryVersion(t *testing.T) {
 				return
 			}
 			if round == first {
-				own := base.Sign(h.keys[liar], change.Ballot{Changes: []change.Change{move}})
-				proposal := council.State{Votes: council.Votes{Members: agree.State{Round: round, Value: change.Bundle([]change.Ballot{*seen()[0].Ballot, *seen()[1].Ballot, own})}}}
+				own := base.Sign(h.keys[liar], change.Ballot{Epoch: h.genesis.EpochAt(time.Now()), Changes: []change.Change{move}})
+				value, _, err := base.Propose(change.Bundle([]change.Ballot{*seen()[0].Ballot, *seen()[1].Ballot, own}))
+				check(t, err)
+				proposal := council.State{Votes: council.Votes{Members: agree.State{Round: round, Value: value}}}
 				say[h.keys[0].Public()] <- proposal
 				say[h.keys[1].Public()] <- proposal
 				for i := range liar {

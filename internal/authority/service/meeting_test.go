@@ -89,7 +89,7 @@ func (m *meeting) hurried(done func(*service) bool) (inThreeHours bool) {
 				s.registry.Hold(applicant, m.now)
 				s.registry.Hold(move, m.now)
 			}
-			ballot := s.base.Sign(m.keys[liar], change.Ballot{Changes: []change.Change{move}})
+			ballot := s.base.Sign(m.keys[liar], change.Ballot{Epoch: m.genesis.EpochAt(m.now), Changes: []change.Change{move}})
 			s.session.hear(m.keys[liar].Public(), council.State{Ballot: &ballot})
 		}
 	}

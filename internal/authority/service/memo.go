@@ -101,12 +101,14 @@ func (s *service) consultMemo() {
 	}
 }
 
-func (s *service) askMemo() (latest, old bool) {
-	memo := readMemo(s.Dir)
-	if memo == "" || memoOvertaken(s.Dir) {
+func (s *service) askMemo() (latest, old bool) { return askMemo(s.Dir, s.witness) }
+
+func askMemo(dir string, w witness) (latest, old bool) {
+	memo := readMemo(dir)
+	if memo == "" || memoOvertaken(dir) {
 		return false, false
 	}
-	latest = memo == s.witness.Mark || memo == s.witness.Before // It may have been killed between the two writes.
+	latest = memo == w.Mark || memo == w.Before // It may have been killed between the two writes.
 	return latest, !latest
 }
 

@@ -76,11 +76,14 @@ func (s *service) noteFolder() {
 	}
 }
 
-// readWitness returns that of the votes in dir, and whether they are a copy, or are missing.
-func readWitness(dir string) (w witness, copied bool, err error) {
+// readWitness returns that of the votes in dir, and whether they are a copy, or are missing, or are not those of this key.
+func readWitness(dir string, key sig.PublicKey) (w witness, copied bool, err error) {
 	var saved savedVotes
 	if _, err := load(filepath.Join(dir, votesFile), &saved); err != nil {
 		return w, true, err
+	}
+	if made := saved.Witness.NewKey; made != (sig.PublicKey{}) && made != key {
+		return saved.Witness, true, nil
 	}
 	changed, err := changedAt(saved.Witness.path(dir))
 	return saved.Witness, err != nil || changed != saved.Witness.Changed && !saved.Witness.onlyTouched(dir), nil

@@ -182,6 +182,11 @@ func TestNobodyIsAdmittedWhileARecordIsMissing(t *testing.T) {
 		t.Error("it votes without the record, or does not say that it lacks it")
 	}
 	check(t, Resume(h.folder(0)))
+	if votes() != 0 || h.reopen().registry.Screen(*h.application(key, h.invitation(0, "invitation").After(h.net, h.keys[0], 2)), time.Now()) == nil {
+		t.Error("it takes an invitation that the lost version may have spent")
+	}
+	_, err = s.consider(contextOf(t), key.Public(), *h.application(key, h.invitation(0, "another").After(h.net, h.keys[0], 3)))
+	check(t, err)
 	if votes() != 1 || !h.reopen().registry.Dropped(h.peers[5].Public()) {
 		t.Error("once its operator gives the record up, it should vote, and still have the older ones")
 	}

@@ -15,6 +15,7 @@ import (
 
 // attend takes a member's check-in, and returns those for whom it must search before that counts in full.
 func (s *service) attend(id roster.ID, hello remote.Hello, now time.Time) (sought []roster.ID) {
+	s.checkedIn[id] = now
 	if s.session != nil && !s.awake && hello.Latest == s.base.Roster.Version {
 		s.session.level[id] = true
 	}
@@ -46,4 +47,19 @@ func (s *service) takeNotes(notes []peerlink.Note, now time.Time) {
 		}
 		s.attendance.HearOf(id)
 	}
+}
+
+// inTouchSince says whether a time has passed, and a version would reach the members, since they have checked in after it.
+// One that came late would void what was certified meanwhile. Members that have never run have certified nothing.
+func (s *service) inTouchSince(due, now time.Time) bool {
+	if !now.After(due) {
+		return false
+	}
+	heard, expected := 0, min(s.base.Roster.Len(), registry.CheckInsPerEpoch)
+	for _, at := range s.checkedIn {
+		if at.After(due) {
+			heard++
+		}
+	}
+	return 2*heard >= expected || 2*s.attendance.EverHeard() < expected
 }

@@ -38,6 +38,7 @@ func (s *service) serve(ctx context.Context) error {
 	mux.HandleFunc("GET "+remote.ChainPath, s.giveChain)
 	mux.HandleFunc("GET "+remote.VersionsPath+"{version}", s.giveVersion)
 	mux.HandleFunc("POST "+remote.VersionsPath, s.takeVersion)
+	mux.HandleFunc("POST "+remote.SealPath, s.takeSeal)
 	mux.HandleFunc("GET "+councilPath+"{version}", s.forAuthorities(s.giveState))
 	mux.HandleFunc("GET "+recordsPath+"{digest}", s.forAuthorities(s.giveRecord))
 	mux.HandleFunc("GET "+statusPath, s.giveStatus)
@@ -132,6 +133,32 @@ func (s *service) takeVersion(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusConflict)
 	}
 }
+
+// takeSeal is for a member that is too far ahead to bring the next version.
+func (s *service) takeSeal(w http.ResponseWriter, r *http.Request) {
+	if !s.isKnown(caller(r)) {
+		http.Error(w, "this is only for members", http.StatusForbidden)
+		return
+	}
+	encoded, _ := io.ReadAll(http.MaxBytesReader(w, r.Body, roster.MaxSealSize)) // A part of one does not decode.
+	seal, err := roster.DecodeSeal(encoded)
+	if err == nil {
+		err = s.Chain().CheckLater(seal)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusConflict)
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if seal.Version > s.behind {
+		s.behind = seal.Version
+		s.log.Warn("members have a later roster, so this authority signs nothing; copy rosters/ from one of them, and restart", "version", seal.Version)
+	}
+}
+
+// isBehind says that the version on which it would vote has been made already.
+func (s *service) isBehind() bool { return s.base != nil && s.behind > s.base.Roster.Version }
 
 func (s *service) beginUpload(from sig.PublicKey) bool {
 	s.mu.Lock()

@@ -21,15 +21,18 @@ type Status struct {
 	Peers        int
 	NextVote     time.Time
 	Quorum       int
-	Voters       int  // the authorities, this one too, that were heard within an epoch and are not waking
-	CutOff       bool // it hears too few peers to judge any absent
-	Crowded      bool // it is closing connections, and so judges absent only those that it cannot dial
-	Waking       bool // it has not heard enough of the others since it started, and does not vote
-	Copied       bool // nor are its files the ones that it left
-	LacksRecords bool // so it votes on nobody's joining or returning
+	Voters       int    // the authorities, this one too, that were heard within an epoch and wait for nothing
+	CutOff       bool   // it hears too few peers to judge any absent
+	Crowded      bool   // it is closing connections, and so judges absent only those that it cannot dial
+	Waking       bool   // it has not heard enough of the others since it started, and does not vote
+	Copied       bool   // nor are its files the ones that it left
+	LacksRecords bool   // so it votes on nobody's joining or returning
+	Behind       uint64 // a version that members have, and without which it does not vote; or 0
+	Stuck        string // why it cannot save or sign what is due
 
 	Authorities []Colleague
 	Motions     []change.Change // its operator's
+	SetAside    []change.Change // those of them that count only once they are given again
 	Pending     []Motion
 	Requests    []Request
 	Silent      []Silent
@@ -88,15 +91,22 @@ func (s *service) status(now time.Time) Status {
 	r, absence := s.base.Roster, s.config.Absence.Duration
 	status := Status{Version: r.Version, Peers: r.Len(), NextVote: s.nextVote(s.applicantWaits), Quorum: change.Quorum(s.base.Policy), CutOff: s.attendance.CutOff(absence), Crowded: s.crowded}
 	status.Waking, status.Copied, status.LacksRecords = waking, s.copied && waking, !s.history.whole()
-	s.heardAt[s.key.Public()], s.waits[s.key.Public()] = now, waking || s.session == nil
+	s.heardAt[s.key.Public()], s.waits[s.key.Public()] = now, waking || s.session == nil || s.isBehind() || s.stuck != nil
+	if s.isBehind() {
+		status.Behind = s.behind
+	}
+	if s.stuck != nil {
+		status.Stuck = s.stuck.Error()
+	}
 	for _, key := range s.base.Policy.Authorities {
 		status.Authorities = append(status.Authorities, Colleague{key, s.heardAt[key], s.registry.Admitted(key)})
 		if now.Sub(s.heardAt[key]) < s.Genesis.Epoch && !s.waits[key] {
 			status.Voters++
 		}
 	}
-	status.Motions, _ = readMotions(s.Dir) // The log has any failure.
-	status.Pending = s.pending(status.Motions)
+	standing := changesIn(s.Dir, "")
+	status.Pending, status.SetAside = s.pending(standing), changesIn(s.Dir, asideSuffix)
+	status.Motions = slices.Concat(standing, status.SetAside)
 	for _, c := range s.registry.Waiting(now) {
 		status.Requests = append(status.Requests, Request{c, s.needsApproval(c)})
 	}

@@ -5,6 +5,7 @@ package service
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -27,7 +28,7 @@ func (s *service) takeWord() error {
 	if s.awake = s.awake || err == nil; err != nil || s.history.whole() {
 		return err
 	}
-	return disk.Write(lostPath(s.Dir, s.history.missing), nil, disk.Public)
+	return disk.Write(lostPath(s.Dir, s.history.missing), fmt.Append(nil, s.base.Roster.Version), disk.Public)
 }
 
 // restored says that the authority may have done more than its folder shows. So may one with no votes at all, since `keygen` gives a new folder some.

@@ -13,6 +13,31 @@ type Choices struct {
 	Overrides     map[string]int // by the names of Sizes.Fields
 	// Window is that of the version before. Unlike one among the Overrides, it need not fit.
 	Window Window
+	// Narrow says that the version before has a narrow part. That halves the work of judging among 420 to 1,800 peers. It is off because
+	// an attacker then needs 63 chosen members of 1,000, and not 106. Choose narrow_size if jurors lack CPU. See journal/narrow-jury.md.
+	Narrow bool
+	// Lean says that the jury of the version before has a committee less than it could, as in networks from before there were narrow parts.
+	Lean bool
+}
+
+// Following returns c with what a version takes from the sizes of the one before.
+func (c Choices) Following(previous *Roster) Choices {
+	s, n := previous.Sizes, previous.Len()
+	c.Window, c.Narrow = s.Window, s.NarrowSize > 0
+	c.Lean = s.JurySize == SafeJury(n) && s.JurySize < DefaultSizes(n, 0, 0).JurySize
+	return c
+}
+
+// Usual returns the sizes of n peers, before the Overrides.
+func (c Choices) Usual(n int) Sizes {
+	s := DefaultSizes(n, c.Popular, c.Rare)
+	if !c.Narrow && c.Overrides["narrow_size"] == 0 {
+		if s.NarrowSize = 0; c.Lean {
+			s.JurySize = SafeJury(n)
+		}
+	}
+	s.Window = c.Window
+	return s
 }
 
 // SizeNames returns the names of Sizes.Fields.
@@ -43,11 +68,10 @@ func (c Choices) Sizes(n int) (Sizes, error) {
 			return Sizes{}, fmt.Errorf("popular and rare are shares, from 0 to 1; %v is not", share)
 		}
 	}
-	s := DefaultSizes(n, c.Popular, c.Rare)
+	s := c.Usual(n)
 	if rate := c.Overrides["rate_ppm"]; rate > 0 && rate <= Million {
 		s = s.WithRate(n, rate)
 	}
-	s.Window = c.Window
 	s = s.With(c.Overrides)
 	if err := s.Validate(n); err != nil {
 		return Sizes{}, err

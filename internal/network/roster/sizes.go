@@ -100,7 +100,21 @@ func (s *Sizes) fixedFields() []SizeField {
 //
 // A zero popular means 0.5%, or 5/n below 1,000 peers, which is as many holders
 // as at 1,000. A zero rare means two fifths of popular.
+//
+// A jury has a narrow part wherever one fits. That suits the lab: Choices gives a network one only if it has asked.
 func DefaultSizes(n int, popular, rare float64) Sizes {
+	// A narrow part halves the work of judging. It is one more way for liars to win, which one more committee makes up for.
+	// Where there are several juries they are too few of the peers for it to matter: see journal/narrow-jury.md.
+	s := plainSizes(n, popular, rare)
+	wider := s
+	if wider.JurySize, wider.NarrowSize = s.JurySize+s.CommitteeSize, DefaultNarrowSize; s.Juries == 1 && wider.juriesFit(max(n, 1), 2) {
+		return wider
+	}
+	return s
+}
+
+// plainSizes is DefaultSizes with no narrow part.
+func plainSizes(n int, popular, rare float64) Sizes {
 	n = max(n, 1)
 	if popular == 0 {
 		popular = min(1, max(0.005, 5/float64(n)))
@@ -125,24 +139,13 @@ func DefaultSizes(n int, popular, rare float64) Sizes {
 	if !s.juriesFit(n, s.Juries+1) { // With no stand-by, knocking out half of the jury must take over 38% of the peers.
 		s.JurySize = max(s.JurySize, 4*n/5)
 	}
-	// A narrow part halves the work of judging. It is one more way for liars to win, which one more committee makes up for.
-	// Where there are several juries they are too few of the peers for it to matter: see journal/narrow-jury.md.
-	wider := s
-	if wider.JurySize, wider.NarrowSize = s.JurySize+s.CommitteeSize, DefaultNarrowSize; s.Juries == 1 && wider.juriesFit(n, 2) {
-		s = wider
-	}
 	return s.WithRate(n, defaultRatePPM(float64(n)*share(s.PopularPPM)*2/3))
 }
 
 func leastJury(n int) int { return min(n, interpolate(n, point{1000, 180}, point{400_000, 360})) }
 
-// SafeJury returns the default jury_size for n peers, less the committee that pays for a narrow part.
-func SafeJury(n int) int {
-	if s := DefaultSizes(n, 0, 0); s.NarrowSize == 0 {
-		return s.JurySize
-	}
-	return leastJury(n)
-}
+// SafeJury returns the jury_size for n peers, without the committee that pays for a narrow part.
+func SafeJury(n int) int { return plainSizes(n, 0, 0).JurySize }
 
 // With returns s with some sizes chosen by name. A jury whose size is chosen has the odds of that size, unless a narrow part is chosen too.
 func (s Sizes) With(chosen map[string]int) Sizes {

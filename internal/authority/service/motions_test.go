@@ -1,0 +1,171 @@
+package service
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/authority/remote"
+	"tallyfold.org/tallyfold/internal/network/founding"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+func size(name string, number int) change.Change {
+	return change.Change{Kind: change.SetSize, Size: name, Number: number}
+}
+
+// carry has the operators of some services vote for a change, and waits for the version.
+func (m *meeting) carry(c change.Change, services ...*service) {
+	m.t.Helper()
+	for _, s := range services {
+		check(m.t, Vote(s.Dir, c))
+	}
+	if !m.sit(8, services...) {
+		m.t.Fatalf("the vote to %v makes no version", c)
+	}
+	m.poll(services...)
+	m.poll(services...)
+}
+
+func TestARestoredAuthorityCarriesNoVoteThatHasEnded(t *testing.T) {
+	short, long := size("window", 600), size("window", 3600)
+	reverse := func(m *meeting, s *service) { m.carry(short, s); m.carry(long, s) }
+	withdraw := func(m *meeting, s *service) { check(m.t, Withdraw(s.Dir, short)) }
+	for name, tc := range map[string]struct {
+		end    func(*meeting, *service)
+		unseen bool // the folder passes for the original
+	}{
+		"reversed":                 {reverse, false},
+		"withdrawn":                {withdraw, false},
+		"reversed, and a snapshot": {reverse, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newMeeting(t, 1)
+			s := m.open(0)
+			m.sit(2, s)
+			check(t, Vote(s.Dir, short))
+			restore, asItWas := backUp(t, s.Dir), m.open(0)
+			tc.end(m, s)
+			restore()
+			check(t, home.WriteChain(s.Dir, s.Chain()))
+			if tc.unseen {
+				check(t, asItWas.Merge(s.Chain()))
+				s = asItWas
+			} else {
+				s = m.open(0)
+			}
+			if check(t, Resume(s.Dir)); m.sit(10, s) || len(s.status(m.now).SetAside) != 1 {
+				t.Fatalf("the window is %d s, and %v is set aside", s.Roster(0).Sizes.Window.Seconds, s.status(m.now).SetAside)
+			}
+			if m.carry(short, s); len(s.status(m.now).Motions) > 0 {
+				t.Error("the vote was given again and carried, and is still there")
+			}
+		})
+	}
+}
+
+func TestTheBallotOfASilentAuthorityLapses(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, 4)
+	s := []*service{m.open(0), m.open(1), m.open(2), m.open(3)}
+	m.expel(5, 0)
+	m.sit(1, s...)
+	m.sit(3, s[1:]...)
+	if m.expel(5, 1, 2); m.sit(5, s[1:]...) {
+		t.Fatal("two votes of four expel a member, with one that may have been withdrawn three epochs ago")
+	}
+	if !m.sit(5, s...) {
+		t.Error("it was not withdrawn, and does not count again")
+	}
+}
+
+func TestAVotedSizeStandsUntilItIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	m, wanted := newMeeting(t, 4), size("planned_mail", 28)
+	s := []*service{m.open(0), m.open(1), m.open(2), m.open(3)}
+	m.carry(wanted, s[:3]...)
+	m.poll(s...)
+	m.sit(4, s[1:]...)
+	for mail := range 2 {
+		if m.carry(size("daily_mail", 7000+mail), s[1:]...); !s[1].base.Has(wanted) {
+			t.Fatal("it lapses while one of its voters is down")
+		}
+	}
+	check(t, Withdraw(s[1].Dir, wanted))
+	if m.carry(size("daily_mail", 8000), s[1:]...); s[1].base.Has(wanted) {
+		t.Error("it stands, though it has no quorum")
+	}
+}
+
+func TestAnAuthorityThatIsCutOffDoesNotReseed(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, 1)
+	m.adjust = func(c *Config) { c.Reseed.Duration = 3 * m.genesis.Epoch }
+	m.configure(0)
+	s := m.open(0)
+	checkIn := func(members roster.ID) {
+		for id := range members {
+			s.attend(id, remote.Hello{Latest: 1}, m.now)
+		}
+	}
+	for m.now.Before(m.genesis.StartOf(4).Add(-2 * s.poll)) {
+		m.poll(s)
+		checkIn(6)
+	}
+	check(t, s.saveAttendance())
+	for range 2 { // A restart does not end the doubt.
+		if checkIn(2); m.sit(3, s) {
+			t.Fatal("it reseeds, though only two members of six would hear of it")
+		}
+		s = m.open(0)
+	}
+	m.sit(2, s)
+	if checkIn(3); !m.sit(1, s) {
+		t.Error("it does not reseed once half have checked in")
+	}
+}
+
+func TestAnAuthorityThatIsFarBehindTheMembersSignsNothing(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		h := newHall(t, 1, 1, time.Minute)
+		for range roster.Kept + 2 {
+			next, err := h.outside.Roster(0).Next(h.outside.Roster(0).FromEpoch + 1).Roster()
+			check(t, err)
+			next, err = founding.SignWith(next, &h.genesis.Policy, h.net, h.keys)
+			check(t, err)
+			check(t, h.outside.AddRoster(next))
+		}
+		h.start(0)
+		check(t, Vote(h.folder(0), size("window", 600)))
+		h.hello(0, h.peers[0], remote.Hello{})
+		time.Sleep(4 * h.genesis.Epoch)
+		if status := h.status(0); status.Version != 1 || status.Behind == 0 || status.Voters != 0 {
+			t.Errorf("members have version %d, and its status is %+v", h.outside.Roster(0).Version, status)
+		}
+	})
+}
+
+func TestAnAuthorityThatCannotSaveItsVotesIsNoVoter(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		h := newHall(t, 3, 3, time.Minute)
+		h.start(0)
+		h.start(1)
+		h.await("a quorum", func() bool { return h.status(0).Voters == 2 })
+		votes := filepath.Join(h.folder(1), votesFile)
+		check(t, os.Remove(votes))
+		check(t, os.Mkdir(votes, 0o700))
+		time.Sleep(h.genesis.Epoch)
+		if sound, stuck := h.status(0), h.status(1); sound.Voters != 1 || stuck.Voters != 1 || !strings.Contains(stuck.Stuck, votesFile) {
+			t.Errorf("they count %d and %d voters, and the second says %q", sound.Voters, stuck.Voters, stuck.Stuck)
+		}
+		check(t, os.Remove(votes))
+		h.await("a quorum again", func() bool { return h.status(0).Voters == 2 && h.status(1).Stuck == "" })
+	})
+}

@@ -1,0 +1,13 @@
+# Old and withdrawn votes were carried, and a used invitation worked again (B2, O13, O10, O11)
+
+**Found by** a model that tested the operator's tools, and had not written them; B2 by one that tested restores.
+
+**How it showed.** A restored lone authority carried a vote that had been carried and reversed, which shortened the window and dropped saved reports. It also admitted a second node on one invitation. A vote that was withdrawn while its service was down expelled a member ten epochs later. A voted size lapsed while one of its voters was down.
+
+**Cause.** A vote named no version, a ballot no epoch, and an invitation no time of making. A missing ballot counted as a withdrawal.
+
+**Fix.** A vote names the version at which it was given. A service sets it aside if its folder is a copy, or if a version that it missed had carried it. A ballot names its epoch, and counts for two more. A size that the roster has stands while its voters and the silent make a quorum. An invitation names its giver's latest version, and is refused if records may have been lost since.
+
+**Tests.** `TestARestoredAuthorityCarriesNoVoteThatHasEnded`, `TestTheBallotOfASilentAuthorityLapses`, `TestAVotedSizeStandsUntilItIsWithdrawn`, `TestNobodyIsAdmittedWhileARecordIsMissing` (internal/authority/service).
+
+**Cost.** A moved authority's waiting votes must be given again. Authorities of this release and of earlier ones do not count each other's ballots. A snapshot that passes for the original can still bring back a vote that was withdrawn and never carried.
