@@ -49,6 +49,7 @@ type Verdict struct {
 	Status       string  `json:"status,omitempty" enum:"popular,reported,not_popular,stale"`
 	Count        int     `json:"count,omitempty" doc:"For a listed item, its number of holders."`
 	CountedIn    uint64  `json:"counted_in,omitempty" doc:"For a listed item, the epoch of the count."`
+	LateBy       uint64  `json:"late_by,omitempty" doc:"The listing came so many epochs after counted_in, and lapses as much later. Absent if it came within two."`
 	Cleared      bool    `json:"cleared,omitempty" doc:"The network's operators have asked that it score nothing. Its status, count and memory stay true."`
 	Allowed      bool    `json:"allowed,omitempty" doc:"The network lists the item, and this node's allow list overrides that."`
 	Remembered   *Memory `json:"remembered,omitempty" doc:"The item is not listed now, but this node remembers that it was listed."`
@@ -109,6 +110,7 @@ type Entry struct {
 	Scheme      string `json:"scheme"`
 	Count       int    `json:"count" doc:"The number of holders. Among changes, 0 means that the entry was dropped."`
 	CountedIn   uint64 `json:"counted_in" doc:"The epoch of the count."`
+	LateBy      uint64 `json:"late_by,omitempty" doc:"The listing came so many epochs after counted_in, and lapses as much later. Absent if it came within two."`
 	Cleared     bool   `json:"cleared,omitempty" doc:"The network's operators have asked that it score nothing."`
 	Status      string `json:"status" enum:"popular,reported,not_popular" doc:"The last is only for a change that drops the entry."`
 }

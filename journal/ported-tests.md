@@ -114,3 +114,4 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `remember.TestSilentLiarsKeepUnlistedMailStaleOnlyBriefly`, `TestLiarsKeepUnlistedMailStaleOnlyBriefly`, and `TestMailIsNotClearedWhileALongFetchMayYetBringItsListing/only_one_has_given_it` | mail is answered within 30 s though over a third are unheard | As named, with the same limits. The members that answer now say that they are whole, as real ones that were never away do. Without that, the answer is N17. The second also wants the lookup's doubt to end | not yet read |
 | `service.TestNobodyIsAdmittedWhileARecordIsMissing` | after `resume`, the authority admits again | It demanded that an invitation which the lost version may have spent be taken, which is O13. It now demands that refusal, and that a new one be taken | not yet read |
 | the liars of both `hidden_lock_test.go`, and of `service.meeting.hurried` | a lying authority stops no version | Their ballots now name the epoch, and their proposals the draft, or they would be ignored. Nothing else has changed | not yet read |
+| `rules.TestAProofIsHeardWithinTheWindow`, a case in `update_test.go`, and the prover's transcript `unheard` | no proof or entry is over two epochs old | That is the loss L130 a2. The bound is now `MaxLate`, and `TestLiarsCannotListALapsedItemAgain` guards against replays | not yet read |

@@ -51,11 +51,11 @@ func TestOneFalseReportSinksOnlyItsProof(t *testing.T) {
 	}
 }
 
-func TestAProofIsHeardWithinTheWindow(t *testing.T) {
+func TestAProofIsHeardWithinTheWindowOrAsLate(t *testing.T) {
 	p := small.Proof(item, small.Roster.Sizes.Need, 5)
-	for juryEpoch, want := range map[uint64]bool{4: false, 5: true, 5 + rules.Window: true, 6 + rules.Window: false} {
+	for juryEpoch, want := range map[uint64]bool{4: false, 5: true, 5 + rules.Window: true, 6 + rules.Window: true, 5 + rules.MaxLate: true, 6 + rules.MaxLate: false} {
 		got, err := small.ReadProof(small.Message(p, juryEpoch))
-		if (err == nil) != want || want && !reflect.DeepEqual(got, p) {
+		if p.HeardIn = juryEpoch; (err == nil) != want || want && (!reflect.DeepEqual(got, p) || got.Late() != (juryEpoch > 5+rules.Window)) {
 			t.Errorf("a proof of epoch 5, for the jury of %d: %v", juryEpoch, err)
 		}
 	}

@@ -84,7 +84,7 @@ func TestTheFormOfAProposal(t *testing.T) {
 		{5, slices.Repeat([]rules.Entry{one}, rules.MaxEntries+1), false},
 		{4, []rules.Entry{one}, false},
 		{5 + rules.Window, []rules.Entry{one}, true},
-		{6 + rules.Window, []rules.Entry{one}, false},
+		{6 + rules.MaxLate, []rules.Entry{one}, false},
 		{5, []rules.Entry{{Item: item, Count: 0, CountedIn: 5}}, false},
 		{1, []rules.Entry{{Item: item, Count: 4, CountedIn: 0}}, false},
 	} {

@@ -55,7 +55,7 @@ func sourcesOf(version *rules.Version, e rules.Entry, stamps []client.HolderRepo
 	if e.Item.Scheme() != evidence.Stamp {
 		return 0, fmt.Errorf("it has stamps, but lists a %v", e.Item.Scheme())
 	}
-	proof := rules.Proof{Item: e.Item, CountedIn: e.CountedIn}
+	proof := rules.Proof{Item: e.Item, CountedIn: e.HeldIn(), HeardIn: e.CountedIn}
 	for _, s := range stamps {
 		proof.Reports = append(proof.Reports, evidence.Report{Item: e.Item, Holder: roster.ID(s.Holder), Evidence: s.Evidence})
 	}

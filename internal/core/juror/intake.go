@@ -46,18 +46,17 @@ type demand struct {
 type exhibit struct {
 	point
 	proof           rules.Proof
+	entry           rules.Entry
 	holders         []roster.ID
 	from            role.Offence // if the proof turns out false
 	intake          *intake
 	bytes           int
 	taken, summoned bool
+	// doubtful says that it is late, and may repeat a listing that this juror has missed.
+	doubtful bool
 
 	lastPrice   float64
 	pricedUntil time.Duration
-}
-
-func (x *exhibit) entry() rules.Entry {
-	return rules.Entry{Item: x.proof.Item, Count: int(x.count), CountedIn: x.proof.CountedIn}
 }
 
 // price is worked out once in a tick: it sorts the holders, and any number of short messages can name the item.
@@ -97,19 +96,22 @@ func (j *Juror) intakeFor(holders []roster.ID) *intake {
 // TakeProof takes a proof whose form has been checked, from a path or from another juror.
 func (j *Juror) TakeProof(now role.Moment, from roster.ID, m wire.Message, proof rules.Proof) {
 	entry := j.seat.Rules.EntryOf(proof)
-	p, holders := pointOf(j.jury.Epoch, entry), j.seat.Rules.Payers(proof)
+	p, holders := pointOf(j.jury.Epoch, entry), j.payers(proof)
 	if !m.Routed {
 		for _, f := range j.fetchers {
 			f.Got(from, p.name())
 		}
 	}
 	wanted := j.isNews(p, entry) || j.demanded(now, p.key) && !j.supports(p) || j.undercuts(now, p.key, holders)
-	if wanted && j.hears(proof.Item) {
+	if wanted && j.hears(proof.Item) && !j.repeats(proof, entry) {
 		suspect := role.Offence{Link: from, Kind: m.Kind}
 		if j.seat.Router.Unchecked(from, m) {
 			suspect.Carried, suspect.Origin = true, m.Origin
 		}
-		j.queue(now, &exhibit{point: p, proof: proof, holders: holders, from: suspect, intake: j.intakeFor(holders), bytes: waitingBytes(len(m.Body))})
+		j.queue(now, &exhibit{
+			point: p, proof: proof, entry: entry, holders: holders, doubtful: j.doubts(proof),
+			from: suspect, intake: j.intakeFor(holders), bytes: waitingBytes(len(m.Body)),
+		})
 	}
 }
 
@@ -167,7 +169,7 @@ func (j *Juror) verify(now role.Moment) {
 		if x.summoned = j.candidates[x.key] == x && j.demanded(now, x.key) && !j.supports(x.point); !x.summoned {
 			return true
 		}
-		if j.isNews(x.point, x.entry()) {
+		if j.isNews(x.point, x.entry) {
 			news = append(news, x)
 		} else {
 			old = append(old, x)

@@ -18,12 +18,12 @@ func (j *Juror) plain(now role.Moment, holders []roster.ID) bool {
 }
 
 func (j *Juror) hasPlainFirst(now role.Moment, c *openCase) bool {
-	return c.first != nil && j.plain(now, c.first.holders)
+	return c.first != nil && !c.first.doubtful && j.plain(now, c.first.holders)
 }
 
 // isOwed says whether a case is one that every honest juror would have listed.
 func (j *Juror) isOwed(now role.Moment, c *openCase) bool {
-	return !c.closed && c.class == listing && !j.isListed(c.point, c.entry()) && j.hasPlainFirst(now, c)
+	return !c.closed && c.class == listing && !j.isSettled(c.exhibit) && j.hasPlainFirst(now, c)
 }
 
 // prefersFirst says whether an unlisted item is better proposed with the lowest count: its longer proof may be junk, or has not got it listed.

@@ -28,13 +28,13 @@ func (l *List) Withdraw(entries []Entry, others *List) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.losses++
-	before, lowered := map[evidence.Item]Entry{}, map[uint64]map[evidence.Item]int{}
+	before, lowered := map[evidence.Item]Entry{}, map[uint64]map[evidence.Item]Entry{}
 	for _, e := range entries {
 		before[e.Item], _ = l.best(keyOf(e.Item), 0)
 		if lowered[e.CountedIn] == nil {
-			lowered[e.CountedIn] = map[evidence.Item]int{}
+			lowered[e.CountedIn] = map[evidence.Item]Entry{}
 		}
-		lowered[e.CountedIn][e.Item] = others.tableOf(e.CountedIn).find(keyOf(e.Item)).count()
+		lowered[e.CountedIn][e.Item] = others.tableOf(e.CountedIn).entry(keyOf(e.Item))
 	}
 	for i, t := range l.epochs {
 		if lowered[t.epoch] != nil {
@@ -65,18 +65,18 @@ func (l *List) Withdrawn(item evidence.Item) bool {
 }
 
 // with returns a copy of a table in which some items have lower counts, or none.
-func (t *table) with(counts map[evidence.Item]int) *table {
+func (t *table) with(entries map[evidence.Item]Entry) *table {
 	c := newTable(t.epoch)
 	for item := range t.items {
 		k := keyOf(item)
-		count, lowered := counts[item]
+		e, lowered := entries[item]
 		if !lowered {
-			count = t.find(k).count()
+			e = t.entry(k)
 		}
-		if count > 0 {
-			c.raise(k, count)
+		if e.Count > 0 {
+			c.add(k, e)
 		}
-		if settled := t.settled(k); count > 0 && settled > 0 {
+		if settled := t.settled(k); e.Count > 0 && settled > 0 {
 			c.settle(k, settled)
 		}
 	}

@@ -43,6 +43,8 @@ type table struct {
 	used   int
 	// lower has, by place, the settled count of each item that is raised above one.
 	lower map[uint32]int
+	// lateBy has that of each entry which has one, by place.
+	lateBy map[uint32]uint64
 	// order has places, by item. Readers of pages keep it, so it costs nothing where there are none.
 	order    []uint32
 	ordering sync.Mutex
@@ -63,7 +65,7 @@ func newSlot(place uint32, k key, count int) slot {
 }
 
 func newTable(epoch uint64) *table {
-	return &table{epoch: epoch, slots: make([]slot, minSlots), lower: map[uint32]int{}}
+	return &table{epoch: epoch, slots: make([]slot, minSlots), lower: map[uint32]int{}, lateBy: map[uint32]uint64{}}
 }
 
 // find returns the item's slot, or the empty one where it belongs.
@@ -80,7 +82,20 @@ func (t *table) find(k key) *slot {
 
 // entry returns an item's, which has a count of 0 if the table lacks it.
 func (t *table) entry(k key) Entry {
-	return Entry{Item: k.item, Count: t.find(k).count(), CountedIn: t.epoch}
+	e := Entry{Item: k.item, CountedIn: t.epoch}
+	if s := *t.find(k); s != 0 {
+		e.Count, e.LateBy = s.count(), t.lateBy[s.place()]
+	}
+	return e
+}
+
+// add is raise for a whole entry. Of two with the same count, it keeps the one that is less late.
+func (t *table) add(k key, e Entry) evidence.Item {
+	had, item := t.entry(k), t.raise(k, e.Count)
+	if e.LateBy != had.LateBy && cmp.Or(cmp.Compare(e.Count, had.Count), cmp.Compare(had.LateBy, e.LateBy)) > 0 {
+		t.lateBy[t.find(k).place()] = e.LateBy
+	}
+	return item
 }
 
 // raise makes an item's count at least the given one, which is positive. It

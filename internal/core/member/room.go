@@ -188,7 +188,7 @@ const (
 	holderBytes = 160
 	strayBytes  = 96
 	nameBytes   = 256 // of a batch
-	watchBytes  = 448 // what the prover keeps
+	watchBytes  = 576 // what the prover keeps
 )
 
 // Bytes returns the most memory that the member's reports take. The peer adds up its members', for role.Moment.

@@ -62,7 +62,7 @@ func (p *Peer) Status(now clock.Time) Status {
 	p.advance(now)
 	own := p.ownTerm()
 	s := p.Describe(p.now, p.survey, own.rules.Roster, p.neighbours())
-	s.Self, s.Queues = p.self, append(p.inbox.Queues(), p.links.Queue())
+	s.Self, s.Queues = p.self, append(p.inbox.Queues(), p.links.Queue(), p.debts.Queue())
 	s.Counters = map[string]uint64{
 		"updates": p.counts.updates, "bans": p.counts.bans, "reports_saved": p.counts.savedReports,
 		"observations_taken": p.counts.takenMail, "observations_refused": p.counts.refusedMail,

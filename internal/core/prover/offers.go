@@ -17,6 +17,7 @@ import (
 // message returns a plan's proof, or an offer of it. With every other try that has all the item's holders, if there is any choice among them.
 func (p *Prover) message(w *watch, plan plan, juryEpoch uint64, unasked bool) wire.Message {
 	v := p.seat.Rules
+	w.offeredIn = juryEpoch
 	w.offered, w.unserved, w.made = slices.Sorted(slices.Values(p.payers(plan.holders))), nil, rules.Proof{}
 	if unasked && len(w.offered)*evidence.Bytes <= params.LongBytes {
 		proof, _ := p.proofOf(w, w.offered)
@@ -26,7 +27,12 @@ func (p *Prover) message(w *watch, plan plan, juryEpoch uint64, unasked bool) wi
 	}
 	o := rules.Offer{Entry: plan.entry, Holders: w.offered}
 	o.Count, _ = rules.CountOf(v, plan.holders, ticketOf)
-	if w.tries%2 == 0 {
+	if juryEpoch > o.CountedIn+rules.Window { // Its entry depends on the dates of its reports, so there is no choice.
+		if w.made, _ = p.proofOf(w, w.offered); w.made.Reports != nil {
+			w.made.HeardIn = juryEpoch
+			o.Entry = v.EntryOf(w.made)
+		}
+	} else if w.tries%2 == 0 {
 		if all := p.tally.Provable(w.item, o.CountedIn); len(all) > p.seat.Sizes().Need {
 			slices.SortFunc(all, byTicket)
 			o.Choice, o.Holders = true, p.payers(all[:min(len(all), rules.MaxChoice)])
@@ -41,7 +47,7 @@ func (p *Prover) message(w *watch, plan plan, juryEpoch uint64, unasked bool) wi
 func (p *Prover) TakeRequest(request wire.Message) (out []wire.Message, looked int) {
 	in := wire.NewReader(request.Body)
 	w := p.watches[evidence.ReadItem(in)]
-	if w == nil || !slices.Contains(w.unserved, request.Origin) || request.Epoch-w.sent.CountedIn > rules.Window {
+	if w == nil || !slices.Contains(w.unserved, request.Origin) || request.Epoch-w.sent.CountedIn > rules.Window && request.Epoch != w.offeredIn {
 		return nil, 0
 	}
 	w.unserved = slices.DeleteFunc(w.unserved, func(id roster.ID) bool { return id == request.Origin })
@@ -63,13 +69,14 @@ func (p *Prover) TakeRequest(request wire.Message) (out []wire.Message, looked i
 // proofOf returns the best proof that some holders give, verified, or none.
 // Only after a forgery are the item's other reports verified too: most junk is never recounted.
 func (p *Prover) proofOf(w *watch, chosen []roster.ID) (proof rules.Proof, looked int) {
+	from := p.source(w.item, w.sent.CountedIn)
 	for range 2 {
-		holders, sources := p.provable(w.item, w.sent.CountedIn)
+		holders, sources := p.provable(from, w.item, w.sent.CountedIn)
 		if looked = len(holders); looked < p.seat.Sizes().Need {
 			break
 		}
 		_, named := p.highest(p.among(holders, chosen, sources), sources)
-		if reports := p.tally.Reports(w.item, named); len(reports) >= p.seat.Sizes().Need {
+		if reports := from.Reports(w.item, named); len(reports) >= p.seat.Sizes().Need {
 			return rules.Proof{Item: w.item, CountedIn: w.sent.CountedIn, Reports: reports}, looked
 		}
 		if p.tally.Weed(w.item, w.sent.CountedIn); w.tries == 1 { // Its next holder need not wait for a retry.

@@ -24,9 +24,10 @@ var network = roletest.Network
 // stage has a prover, and the member that it reads. Package roletest has the shared verbs.
 type stage struct {
 	roletest.Stage
-	m    *member.Member
-	p    *prover.Prover
-	sent []wire.Message // by the last tick that sent any
+	m     *member.Member
+	p     *prover.Prover
+	debts *prover.Debts
+	sent  []wire.Message // by the last tick that sent any
 }
 
 func TestTranscripts(t *testing.T) {
@@ -45,7 +46,9 @@ func TestTranscripts(t *testing.T) {
 
 func (s *stage) Start() {
 	s.m = member.New(s.Seat, s.Disk, s.List, func(uint64) bool { return true }, rand.New(rand.NewPCG(1, 2)), s.Now)
-	s.p = prover.New(s.Seat, s.m, s.List)
+	s.debts = prover.NewDebts(s.Disk, s.List)
+	s.p = prover.New(s.Seat, s.m, s.List, s.debts)
+	s.p.Collects = true
 }
 
 func (s *stage) Replay(m wire.Message, ref store.Ref) { s.m.Replay(m, ref) }
@@ -59,8 +62,8 @@ func (s *stage) Tick() (lines []string) {
 	for _, m := range sent {
 		if m.Kind == wire.Offer {
 			o := rulestest.Must(network.ReadOffer(m))
-			lines = append(lines, fmt.Sprintf("offer of item %d: %d holders in epoch %d", roletest.Number(o.Item), o.Count, o.CountedIn))
-			if m.Epoch != o.CountedIn {
+			lines = append(lines, fmt.Sprintf("offer of item %d: %d holders in epoch %d", roletest.Number(o.Item), o.Count, o.HeldIn()))
+			if m.Epoch != o.HeldIn() {
 				lines[len(lines)-1] += fmt.Sprintf(", for the jury of epoch %d", m.Epoch)
 			}
 			s.sent = sent

@@ -10,8 +10,8 @@ import (
 
 // provable returns the holders that a proof of an item may name, and how many sources it must have among them.
 // There are no holders while they have too few.
-func (p *Prover) provable(item evidence.Item, countedIn uint64) (holders []member.Holder, sources int) {
-	holders, sources = p.tally.Provable(item, countedIn), p.seat.Rules.LeastSources(item, countedIn)
+func (p *Prover) provable(from Source, item evidence.Item, countedIn uint64) (holders []member.Holder, sources int) {
+	holders, sources = from.Provable(item, countedIn), p.seat.Rules.LeastSources(item, countedIn)
 	if !leadWith(sources, holders) {
 		return nil, sources
 	}

@@ -50,6 +50,7 @@ type Keeper struct {
 	read     map[uint64]int     // how far each of the member's epochs has been taken
 	readOwn  map[uint64]reading // and of the holder's
 	lagging  bool               // there is more of them than the last tick took
+	lagsIn   uint64             // from this epoch on
 	partners []*partner         // mates first
 	views    map[uint64]*view
 	sweptTo  uint64 // the views of earlier epochs have gone
@@ -134,7 +135,7 @@ func (k *Keeper) takeStored(now role.Moment) {
 			if next == k.read[epoch] {
 				break
 			}
-			if k.lagging = room <= 0; k.lagging {
+			if k.lagging, k.lagsIn = room <= 0, epoch; k.lagging {
 				return
 			}
 			k.read[epoch], room = next, room-len(reports)
@@ -147,6 +148,9 @@ func (k *Keeper) takeStored(now role.Moment) {
 	k.lagging = false
 	maps.DeleteFunc(k.read, func(epoch uint64, _ int) bool { return epoch < k.store.oldest })
 }
+
+// FirstUntaken returns the first of the member's epochs that the keeper has not read to its end, if there is one.
+func (k *Keeper) FirstUntaken() (epoch uint64, found bool) { return k.lagsIn, k.lagging }
 
 // take keeps those of some reports that are new, true and within their holders' rooms. It returns them, and how many it verified.
 func (k *Keeper) take(now role.Moment, reports []evidence.Report) (kept []*record, verified int) {
@@ -191,7 +195,7 @@ func (k *Keeper) signerOf(r evidence.Report) uint64 {
 }
 
 // noteGrowth is for an item with a new report of an epoch, which may have had no room here.
-// Only such an item is proved, and only while that epoch is open, or each would be proved again all through the window.
+// An item with no report since just before the start is left alone: the peer cannot know which of those were listed.
 func (k *Keeper) noteGrowth(now role.Moment, item evidence.Item, epoch uint64) {
 	records, newest := k.store.survey(item)
 	if k.Refused > 0 && records > 0 { // The member has those that had no room. To count some twice only has the prover look.
@@ -201,7 +205,8 @@ func (k *Keeper) noteGrowth(now role.Moment, item evidence.Item, epoch uint64) {
 			}
 		}
 	}
-	if newest = max(newest, epoch); records >= k.seat.Sizes().Need && now.Open(newest+rules.Hold-1) {
+	startedIn := k.seat.Rules.Genesis.EpochAt(now.Wall.Add(-now.Mono))
+	if newest = max(newest, epoch); records >= k.seat.Sizes().Need && newest+rules.Hold-1+rules.Window >= startedIn {
 		k.out.Grown = append(k.out.Grown, role.Growth{Item: item, Epoch: newest})
 	}
 }

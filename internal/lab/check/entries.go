@@ -70,7 +70,7 @@ func (r *run) showings() []showing {
 }
 
 func (r *run) judgeEntry(s showing) verdicts {
-	covered := r.covered(s.CountedIn)
+	covered := r.covered(s.CountedIn - s.LateBy)
 	// Nothing can be counted before it is delivered.
 	holders := r.mayHold(s.Item, Span{covered.From, min(covered.To, s.first.Received+1)})
 	switch {
@@ -90,7 +90,7 @@ func (r *run) overstated(s showing, holders []int, why string) string {
 		}
 	}
 	slices.Sort(peers)
-	covered := r.covered(s.CountedIn)
+	covered := r.covered(s.CountedIn - s.LateBy)
 	return fmt.Sprintf("%s was listed with count %d in epoch %d, first by %s, in all by %s; but H + B = %d %s from %s until then or %s, which %s",
 		r.name(s.Item), s.Count, s.CountedIn, asked(s.first), some(slices.Compact(peers)),
 		len(holders), some(holders), at(covered.From), at(covered.To), why)

@@ -174,7 +174,7 @@ func (h *History) renumber(r *Recorder) {
 	entries := make([]EntryID, len(h.Entries))
 	for i, e := range h.Entries {
 		item := h.Items[e.Item]
-		entries[i] = r.entry(Listed{item.Fingerprint, item.Scheme, e.Count, e.CountedIn})
+		entries[i] = r.entry(Listed{item.Fingerprint, item.Scheme, e.Count, e.CountedIn - e.LateBy, e.LateBy})
 	}
 	h.eachItem(func(id *ItemID) { *id = items[*id] })
 	for _, l := range h.Lists {

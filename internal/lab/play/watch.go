@@ -65,7 +65,7 @@ func (p *player) entries(items []client.Entry) []history.EntryID {
 	}
 	listed := make([]history.Listed, len(items))
 	for i, e := range items {
-		listed[i] = history.Listed{Fingerprint: e.Fingerprint, Scheme: e.Scheme, Count: e.Count, CountedIn: e.CountedIn}
+		listed[i] = history.Listed{Fingerprint: e.Fingerprint, Scheme: e.Scheme, Count: e.Count, CountedIn: e.CountedIn, LateBy: e.LateBy}
 	}
 	return p.rec.Entries(listed)
 }

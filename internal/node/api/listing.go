@@ -60,7 +60,10 @@ func appendEntry(b []byte, e list.Entry, status string, cleared bool) []byte {
 	b = hex.AppendEncode(append(b, `{"fingerprint":"`...), e.Item.Fingerprint())
 	b = append(append(b, `","scheme":"`...), e.Item.Scheme().String()...)
 	b = strconv.AppendInt(append(b, `","count":`...), int64(e.Count), 10)
-	b = strconv.AppendUint(append(b, `,"counted_in":`...), e.CountedIn, 10)
+	b = strconv.AppendUint(append(b, `,"counted_in":`...), e.HeldIn(), 10)
+	if e.LateBy > 0 {
+		b = strconv.AppendUint(append(b, `,"late_by":`...), e.LateBy, 10)
+	}
 	if cleared {
 		b = append(b, `,"cleared":true`...)
 	}

@@ -1,0 +1,200 @@
+package ambush
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/list"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/lab/scene"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// inWindows plays a scene with no window, with one that its faults outlast, and with a long one.
+func inWindows(t *testing.T, play func(t *testing.T, window func(*roster.Sizes))) {
+	for _, seconds := range []int{0, 30, 3600} {
+		t.Run(fmt.Sprint("window of ", seconds), func(t *testing.T) {
+			play(t, func(s *roster.Sizes) { s.Window.Seconds = seconds })
+		})
+	}
+}
+
+// debts counts those of some peers.
+func (w *world) debts(ids ...roster.ID) (debts int) {
+	for _, id := range ids {
+		queues := w.status(id).Queues
+		debts += queues[slices.IndexFunc(queues, func(q flow.Queue) bool { return q.Name == "to_prove_late" })].Waiting
+	}
+	return debts
+}
+
+// Six relays save their reports, and lose their disks. No jury works for twelve epochs.
+func TestSavedReportsAreListedHoweverLateAJuryWorks(t *testing.T) {
+	const epoch = 10 * time.Second
+	for name, meanwhile := range map[string]func(w *world){
+		"a stall": func(w *world) { w.run(12 * epoch) },
+		"a stall that outlasts the memory of lapsed entries": func(w *world) { w.run((list.LapsedEpochs + 8) * epoch) },
+		"restarts of all": func(w *world) {
+			for range 6 {
+				w.run(2 * epoch)
+				w.restart(w.Roster.IDs()...)
+			}
+		},
+		"a loss of power": func(w *world) {
+			w.kill(w.Roster.IDs()...)
+			w.run(12 * epoch)
+			w.restart(w.Roster.IDs()...)
+		},
+		"two roster versions": func(w *world) {
+			second := w.Next(w.epoch() + 6)
+			w.change(second)
+			w.change(second.Next(w.epoch() + 9))
+			w.run(12 * epoch)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWindows(t, func(t *testing.T, window func(*roster.Sizes)) {
+				w, holders := newTown(t, 13, epoch, window), []roster.ID{0, 1, 2, 3, 4, 5}
+				w.runInto(2, time.Second)
+				items, stall := []evidence.Item{w.item(evidence.Stamp), w.item(evidence.Claim)}, w.Drop(scene.Votes)
+				for _, item := range items {
+					w.save(item, holders...)
+				}
+				w.wipe(holders...)
+				w.run(2 * time.Second)
+				meanwhile(w)
+				stall.Lift()
+				for _, item := range items {
+					var e rules.Entry
+					w.await("the count", 2*epoch, func() bool { e, _ = w.peers[12].List().Lookup(item); return e.Count == len(holders) })
+					if !w.Counts(2, e.HeldIn()) || e.CountedIn+1 < w.epoch() {
+						t.Errorf("in epoch %d the reports of epoch 2 are listed as %+v", w.epoch(), e)
+					}
+					if _, found := w.peers[12].Certificate(item); !found {
+						t.Error("the listing has no certificate")
+					}
+				}
+				if w.run(7 * epoch); w.status(12).Listed > 0 || w.debts(w.Roster.IDs()...) > 0 {
+					t.Errorf("seven epochs later %d items are listed, and %d proofs owed", w.status(12).Listed, w.debts(w.Roster.IDs()...))
+				}
+			})
+		})
+	}
+}
+
+// Each half of the network is a committee, and saves two of an item's reports. They meet only when all are old.
+func TestReportsThatWereSavedOnBothSidesOfASplitAreListed(t *testing.T) {
+	w := newTown(t, 24, 10*time.Second, func(s *roster.Sizes) { s.CommitteeSize, s.Window.Seconds = 12, 3600 })
+	item, one, other := w.item(evidence.Stamp), w.Layout.Members(0), w.Layout.Members(1)
+	w.parted = func(a, b roster.ID) bool { return slices.Contains(one, a) != slices.Contains(one, b) }
+	w.relink()
+	holders := slices.Concat(one[:2], other[:2])
+	w.deliver(item, holders...)
+	w.run(3 * w.Genesis.Epoch)
+	w.kill(holders...)
+	w.run(5 * w.Genesis.Epoch)
+	w.parted = nil
+	w.relink()
+	w.await("the listing", 4*w.Genesis.Epoch, func() bool { return w.status(one[2]).Listed == 1 })
+}
+
+func TestLiarsCannotListALapsedItemAgain(t *testing.T) {
+	inWindows(t, func(t *testing.T, window func(*roster.Sizes)) {
+		a := newArena(t, 9, 5*time.Second, window)
+		item := a.item(evidence.Stamp)
+		proof := a.proof(item, a.honest[:4])
+		a.deliver(item, a.honest[:4]...)
+		a.wantListed(item, a.honest[0], 4)
+		a.await("it to lapse", 8*a.Genesis.Epoch, func() bool { return a.status(a.honest[0]).Listed == 0 })
+		a.wipe(a.honest[5])
+		a.await("the empty disk to be filled", 20*time.Second, func() bool { return !a.stale(a.honest[5]) })
+		a.during((list.LapsedEpochs+8)*a.Genesis.Epoch, func() {
+			a.say(a.liars[0], a.Message(proof, a.epoch()), a.honest...)
+			if a.status(a.honest[0]).Listed > 0 || a.countStale(a.honest...) > 0 {
+				t.Fatalf("in epoch %d the honest peers say %v", a.epoch(), a.verdicts(item, a.honest...))
+			}
+		})
+	})
+}
+
+// Five of twelve have an item's reports, and are cut off until its listing has lapsed. They cannot know that it was listed.
+func TestPeersThatMissedAListingDoNotRepeatItOrWaitForIt(t *testing.T) {
+	inWindows(t, func(t *testing.T, window func(*roster.Sizes)) {
+		w := newTown(t, 12, 10*time.Second, window)
+		item, all, stall := w.item(evidence.Stamp), w.Roster.IDs(), w.Drop(scene.Votes)
+		w.save(item, 8, 9, 10, 11)
+		w.run(time.Second)
+		w.parted = func(a, b roster.ID) bool { return a < 5 && b >= 5 }
+		w.relink()
+		stall.Lift()
+		w.wantListed(item, 8, 4)
+		w.run(9 * w.Genesis.Epoch)
+		w.parted = nil
+		w.relink()
+		w.await("all to be current", 20*time.Second, func() bool { return w.countStale(all...) == 0 })
+		if w.debts(all[:5]...) != 5 {
+			t.Fatalf("setting up: the five have %d debts", w.debts(all[:5]...))
+		}
+		w.during((params.DoubtfulTries+3)*w.Genesis.Epoch, func() {
+			if w.status(8).Listed > 0 || w.countStale(all...) > 0 {
+				t.Fatalf("in epoch %d the peers say %v", w.epoch(), w.verdicts(item, all...))
+			}
+		})
+		if w.debts(all...) > 0 {
+			t.Errorf("%d debts are left", w.debts(all...))
+		}
+	})
+}
+
+// As in TestAJuryThatListsNothingKeepsNoPeerCurrent, but for longer than the item's epochs are open.
+func TestAStalledJuryIsNotForgottenWhenTheItemsEpochCloses(t *testing.T) {
+	inWindows(t, func(t *testing.T, window func(*roster.Sizes)) {
+		a := newArena(t, 12, 20*time.Second, window)
+		item, up := a.item(evidence.Stamp), a.honest[:len(a.peers)/2]
+		a.kill(a.honest[len(up):]...)
+		a.Tap(a.voteOnlyForPulses())
+		a.deliver(item, up...)
+		a.run(3 * params.Fresh)
+		a.during(9*a.Genesis.Epoch, func() {
+			if a.verdicts(item, up...)["not_popular"] > 0 {
+				t.Fatalf("%v after the start the peers say %v", a.elapsed, a.verdicts(item, up...))
+			}
+		})
+		a.LiftAll()
+		a.wantListed(item, up[0], len(up))
+	})
+}
+
+// A liar has a true proof that is late. It proposes the same count as one of today.
+func TestALateCountIsNotPassedOffAsAPresentOne(t *testing.T) {
+	a := newArena(t, 9, 10*time.Second)
+	item := a.item(evidence.Stamp)
+	proof := a.proof(item, a.honest[:4])
+	a.runInto(7, 5*time.Second)
+	a.Drop(scene.Proposals, scene.If(func(from, _ roster.ID, m wire.Message) bool {
+		return !rulestest.Must(rules.ReadProposal(m.Period, m.Body)).IsPulse()
+	}))
+	a.say(a.liars[0], a.Message(proof, a.epoch()), a.honest...)
+	a.run(2 * time.Second)
+	for i, lateBy := range []uint64{0, 5} {
+		p := rules.Proposal{Period: a.Period(7), Time: a.wall(), Entries: []rules.Entry{{Item: item, Count: 4, CountedIn: 7, LateBy: lateBy}}}
+		digest, votes := p.Digest(), 0
+		a.Tap(func(_, _ roster.ID, m wire.Message) bool {
+			if scene.Votes.Has(m) && [8]byte(m.Body) == [8]byte(digest[:]) {
+				votes++
+			}
+			return true
+		})
+		a.say(a.liars[i], wire.Message{Kind: wire.Proposal, Period: p.Period, Body: p.Pack()}, a.honest...)
+		if a.run(2 * time.Second); (votes > 0) != (lateBy > 0) {
+			t.Errorf("as late by %d epochs, it has %d votes", lateBy, votes)
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package rules
+
+// This file is about proofs that a jury hears after their epoch has closed. See docs/protocol-prover.md.
+
+import (
+	"github.com/samber/lo"
+
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// Late says whether the proof's epoch had closed by that of its jury.
+func (p Proof) Late() bool { return p.HeardIn > p.CountedIn+Window }
+
+// HeldIn returns the epoch in which an entry's reports counted together.
+func (e Entry) HeldIn() uint64 { return e.CountedIn - e.LateBy }
+
+// entryOf returns what the jury of an epoch lists. What is too old for that would expire at once, so it lives from the jury's epoch.
+func entryOf(item evidence.Item, heldIn uint64, count int, juryEpoch uint64) Entry {
+	if juryEpoch > heldIn+Window {
+		return Entry{Item: item, Count: count, CountedIn: juryEpoch, LateBy: juryEpoch - heldIn}
+	}
+	return Entry{Item: item, Count: count, CountedIn: heldIn}
+}
+
+// lastCounted returns a proof's epoch. For a late one it returns the last, up to its jury's, in which all its reports still count.
+func (v *Version) lastCounted(p Proof) uint64 {
+	if !p.Late() {
+		return p.CountedIn
+	}
+	last := p.HeardIn
+	for _, r := range p.Reports {
+		last = min(last, v.EpochOf(r.Original())+v.Reach())
+	}
+	return max(last, p.CountedIn)
+}
+
+// judging returns the rules for a proof's reports. A late proof's fresh ones may be from any time before the version.
+func (v *Version) judging(p Proof) *Version {
+	if !p.Late() {
+		return v
+	}
+	late := *v
+	late.lateFrom = max(1, Before(p.CountedIn, Hold-1))
+	return &late
+}
+
+func (v *Version) takesLate(dated uint64) bool { return v.lateFrom != 0 && dated >= v.lateFrom }
+
+// TrueIn returns those of a proof's reports that are true, and count in its epoch.
+func (v *Version) TrueIn(p Proof) []evidence.Report {
+	truths := v.judging(p).Truths(p.Reports)
+	return lo.Filter(p.Reports, func(r evidence.Report, i int) bool {
+		return truths[i] && v.Counts(v.EpochOf(r.Original()), p.CountedIn)
+	})
+}
+
+// StillProving returns a late proof's reports, without the claims that the bar does not allow for: most of all, those of keys that have long left the roster.
+func (v *Version) StillProving(p Proof) []evidence.Report {
+	if p.Item.Scheme() != evidence.Claim {
+		return p.Reports
+	}
+	return lo.Filter(p.Reports, func(r evidence.Report, _ int) bool {
+		s := v.SigningOf(r)
+		then, _ := v.firstKey(s)
+		now, _ := v.Roster.Key(s.Holder)
+		allowedFor := then == now || s.Dated+lingers > p.HeardIn || v.Policy().Trusts(genesis.AnyClaims)
+		return allowedFor && !v.outlivesKey(s, p.HeardIn) && !v.JoinedAfter(s.Scheme, s.Holder, p.CountedIn)
+	})
+}
