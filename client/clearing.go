@@ -64,7 +64,7 @@ type Asker struct {
 	Reason    string    `json:"reason,omitempty"`
 }
 
-// Clear has the member ask that a message be marked no more, or take that back. It returns once that is on disk.
+// Clear has the member ask that a message be marked no more, or take that back. It returns once most members have that on disk.
 func (c *Client) Clear(ctx context.Context, r ClearRequest) (ClearingCertificate, error) {
 	return post[ClearingCertificate](ctx, c, "/v1/clearings", r)
 }

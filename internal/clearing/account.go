@@ -13,7 +13,7 @@ type Account struct {
 	Key    string
 	Voices *Voices
 	Asking Count
-	// Askers has those that count, the one whose request lasts longest first.
+	// Askers has those that count and former authorities, the one whose request lasts longest first.
 	Askers []Asker
 	// Until is when the clearing will expire, unless requests are renewed or undone. It is 0 if the key is not cleared.
 	Until int64
@@ -31,23 +31,29 @@ type Asker struct {
 func (b *Book) Account(key string) Account {
 	b.mu.RLock()
 	a := Account{Key: key, Voices: b.voices}
+	var askers []Asker
 	for _, v := range b.votes[key] {
-		if v.counts(b.now) {
-			a.Askers = append(a.Askers, Asker{v.by.Plea, v.request})
+		if v.request.Until > b.now && (v.by.counts || a.Voices.goneIn[v.by.Signer] != 0) {
+			askers = append(askers, Asker{v.by.Plea, v.request})
 		}
 	}
 	b.mu.RUnlock()
-	slices.SortFunc(a.Askers, func(x, y Asker) int {
+	slices.SortFunc(askers, func(x, y Asker) int {
 		return cmp.Or(cmp.Compare(y.Until, x.Until), x.Plea.Signer.compare(y.Plea.Signer))
 	})
+	var signers []Signer
 	byKind := map[bool][]*Plea{}
-	for _, asker := range a.Askers {
-		kind := asker.Plea.Signer.IsAuthority()
-		byKind[kind] = append(byKind[kind], asker.Plea)
-		if a.Asking.add(asker.Plea.Signer); a.Until == 0 && a.Asking.reaches(a.Voices.Needed) {
-			a.Until, a.Proof = asker.Until, slices.Clip(byKind[kind])
+	for _, asker := range askers {
+		s := asker.Plea.Signer
+		if a.Voices.heard[s] {
+			a.Asking.add(s)
+		}
+		signers, byKind[s.IsAuthority()] = append(signers, s), append(byKind[s.IsAuthority()], asker.Plea)
+		if a.Until == 0 && a.Voices.carry(a.Asking, slices.Values(signers)) {
+			a.Until, a.Proof = asker.Until, slices.Clip(byKind[s.IsAuthority()])
 		}
 	}
+	a.Askers = askers
 	return a
 }
 

@@ -3,12 +3,15 @@ package clearing
 import (
 	"cmp"
 	"errors"
+	"iter"
 	"maps"
 	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
 // maxFlips of the latest are kept for [Book.Flips], at least.
@@ -25,6 +28,8 @@ type Book struct {
 	mu      sync.RWMutex
 	voices  *Voices
 	pleas   map[Signer]*held
+	unsaved map[Signer]unsaved // nil if there is no disk
+	former  map[sig.PublicKey]*Plea
 	votes   map[string][]vote // by key, one for each signer
 	cleared map[string]struct{}
 	// now is the second as of which that is so. It stays so until nextExpiry.
@@ -52,7 +57,7 @@ func (v vote) counts(now int64) bool { return v.by.counts && v.request.Until > n
 func NewBook(v *Voices, now time.Time) *Book {
 	return &Book{
 		voices: v, pleas: map[Signer]*held{}, votes: map[string][]vote{}, cleared: map[string]struct{}{},
-		now: now.Unix(), nextExpiry: math.MaxInt64,
+		former: map[sig.PublicKey]*Plea{}, now: now.Unix(), nextExpiry: math.MaxInt64,
 	}
 }
 
@@ -111,21 +116,31 @@ func (b *Book) Since(changes uint64) (pleas []*Plea, now uint64) {
 	return pleas, b.Changes()
 }
 
-// Put takes a plea in place of its signer's last. To repeat it does no harm.
-func (b *Book) Put(p *Plea) error {
-	b.mu.Lock()
-	defer b.mu.Unlock()
+// Admits returns the error that Put would.
+func (b *Book) Admits(p *Plea) error {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return b.admits(p)
+}
+
+func (b *Book) admits(p *Plea) error {
 	if err := b.voices.Check(p); err != nil {
 		return err
 	}
-	last := b.pleas[p.Signer]
-	switch {
-	case last == nil:
-		last = &held{Plea: &Plea{}}
-	case last.Edition == p.Edition:
-		return nil
-	case last.Edition.After(p.Edition):
+	if last := b.pleas[p.Signer]; last != nil && last.Edition.After(p.Edition) {
 		return ErrReplaced
+	}
+	return nil
+}
+
+// Put takes a plea that is on disk, in place of its signer's last. To repeat it does no harm.
+func (b *Book) Put(p *Plea) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.noteSaved(p)
+	last := cmp.Or(b.pleas[p.Signer], &held{Plea: &Plea{}})
+	if err := b.admits(p); err != nil || last.Edition == p.Edition {
+		return err
 	}
 	h := &held{Plea: p, counts: b.voices.heard[p.Signer], change: b.changes.Add(1)}
 	b.pleas[p.Signer] = h
@@ -176,7 +191,7 @@ func (b *Book) judge(r Request) {
 
 func (b *Book) judgeKey(key string) {
 	_, was := b.cleared[key]
-	switch is := b.count(key).reaches(b.voices.Needed); {
+	switch is := b.voices.carry(b.count(key), b.askers(key)); {
 	case is == was:
 		return
 	case is:
@@ -188,6 +203,17 @@ func (b *Book) judgeKey(key string) {
 		b.flips = slices.Delete(b.flips, 0, maxFlips)
 	}
 	b.flips, b.flipped = append(b.flips, key), b.flipped+1
+}
+
+// askers yields those whose requests for a key stand, whether or not they count.
+func (b *Book) askers(key string) iter.Seq[Signer] {
+	return func(yield func(Signer) bool) {
+		for _, v := range b.votes[key] {
+			if v.request.Until > b.now && !yield(v.by.Signer) {
+				return
+			}
+		}
+	}
 }
 
 func (b *Book) count(key string) (asking Count) {
@@ -234,6 +260,7 @@ func (b *Book) SetVoices(v *Voices) {
 	}
 	for _, h := range dropped {
 		b.strike(h)
+		b.retire(h.Plea)
 	}
 	for key := range b.votes {
 		b.judgeKey(key)

@@ -193,6 +193,49 @@ func TestOnlyPresentSignersCount(t *testing.T) {
 	expect(t, b, "later")
 }
 
+func TestAClearingOutlastsAnAuthorityButFormerOnesClearNothing(t *testing.T) {
+	r := newRealm(5)
+	b := NewBook(r.voices(), start)
+	replace := func(i int) {
+		successor := sig.FromSeed([32]byte{9, byte(i)})
+		r.next(func(d *roster.Draft) {
+			policy := d.ChangePolicy(r.Genesis)
+			policy.Authorities[i], policy.Quorum = successor.Public(), 3
+		})
+		r.Founded.Authorities[i] = successor
+		for range roster.Kept {
+			r.next()
+		}
+		b.SetVoices(r.voices())
+	}
+	for i := range 3 {
+		plead(t, b, r.authority(i), asks(day, "memo"))
+	}
+	former := r.authority(1)
+	replace(1)
+	expect(t, b, "memo")
+	if proof := b.Account(key("memo")).Proof; len(proof) != 3 {
+		t.Errorf("%d pleas prove it", len(proof))
+	}
+	if former.Roster = 2; b.Put(rulestest.Must(former.Revise(nil, start, asks(day, "spam")))) == nil {
+		t.Error("the former authority still has a voice")
+	}
+	replace(0)
+	expect(t, b)
+}
+
+func TestUndoingAFingerprintLeavesTheMessagesThatHaveIt(t *testing.T) {
+	a := newRealm(4).member(0)
+	letters := []Change{asks(day, "a", "hint"), asks(day, "b", "hint")}
+	left := rulestest.Must(a.Revise(nil, start, letters[0], asks(9*day, "hint"), letters[1], undoes("hint")))
+	if fmt.Sprint(left.Again(start)) != fmt.Sprint(letters) {
+		t.Errorf("%d requests are left", len(left.Requests))
+	}
+	if _, err := a.Revise(left, start, undoes("hint")); err == nil || !strings.Contains(err.Error(), "several messages share") {
+		t.Errorf("undoing it again: %v", err)
+	}
+}
+
 func TestALargeRosterSpeaksByASample(t *testing.T) {
 	r := newRealm(3000)
 	b := NewBook(r.voices(), start)

@@ -13,16 +13,16 @@ import (
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
-	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // A frame is a zero byte, which begins none of the core's, and one of these.
 const (
-	greeting byte = iota + 1 // asks for offers, now and whenever there is news
-	offering                 // whether the sender is whole; then signers, each with the edition that it has
-	wanting                  // signers whose pleas the sender asks for
-	giving                   // one of those, and its plea unless the sender no longer has any
+	greeting  byte = iota + 1 // asks for offers, now and whenever there is news
+	offering                  // whether the sender is whole; then signers, each with the edition that it has on disk
+	wanting                   // signers whose pleas the sender asks for
+	giving                    // one of those, and its plea unless the sender no longer has any
+	returning                 // the last plea that the receiver signed under an earlier id
 )
 
 // Carries says whether a frame is for [Exchange.Receive].
@@ -35,6 +35,8 @@ const hearAll = 2 * time.Second
 type Exchange struct {
 	// Intact says that the node is not known to have lost any plea that it had, and Follows that it is no member. Its owner sets both at the start.
 	Intact, Follows bool
+	// Self is a member's id.
+	Self roster.ID
 	// Sound says that the node may deny items: enough others vouch for its list, or it has given up waiting for those who are away.
 	Sound bool
 
@@ -53,9 +55,12 @@ type Exchange struct {
 
 	// behind is set from a start or a cut until half of the neighbours have given what they had then.
 	behind, cutOff bool
+	diskIsBehind   bool
 	// begun is set once that has first been so. Until then, halfSince is when it became so for half.
 	begun     bool
 	halfSince time.Duration
+	// assured is set once the node has been shown to have all that was confirmed before its start. Giving up the wait does not show that.
+	assured bool
 }
 
 type link struct {
@@ -80,6 +85,10 @@ func (x *Exchange) SetNeighbours(now time.Duration, ids []roster.ID) {
 	}
 	maps.DeleteFunc(x.served, func(_ roster.ID, a allowance) bool { return a.whole(now) })
 	x.intake.forget(now)
+	voices := x.book.Voices()
+	for _, l := range x.links {
+		maps.DeleteFunc(l.has, func(s Signer, _ Edition) bool { return !voices.Hears(s) })
+	}
 }
 
 // LinkUp starts afresh with a peer or a follower.
@@ -129,6 +138,8 @@ func (x *Exchange) Receive(now time.Duration, from roster.ID, frame []byte) erro
 		return l.takeWants(r)
 	case giving:
 		return x.takePlea(now, &l.source, r)
+	case returning:
+		return x.takeFormer(&l.source, r.Rest())
 	}
 	return errUncalledFor
 }
@@ -145,7 +156,8 @@ func (x *Exchange) Tick(now time.Duration, cutOff bool, send func(to roster.ID, 
 	for _, id := range busy {
 		l := x.links[id]
 		reply := func(frame []byte) { send(id, frame) }
-		if !l.greeted && slices.Contains(x.neighbours, id) {
+		// A newcomer has its neighbours an epoch before they have it.
+		if !l.greeted && (slices.Contains(x.neighbours, id) || l.greetedUs && id < params.FirstGuest) {
 			l.greeted = true
 			reply([]byte{0, greeting})
 		}
@@ -162,21 +174,39 @@ func (x *Exchange) Tick(now time.Duration, cutOff bool, send func(to roster.ID, 
 		x.busy = append(x.busy[1:], x.busy[0])
 	}
 	wasWhole := x.whole()
-	if x.cutOff = cutOff; x.behind {
-		x.behind = !x.level(now) || cutOff
+	if x.cutOff = cutOff; x.behind || !x.assured {
+		level, vouched := x.level(now)
+		x.assured = x.assured || level && vouched && !cutOff
+		x.behind = x.behind && (!level || !vouched && !x.Sound || cutOff)
 	}
+	x.diskIsBehind = x.book.Waits(now - params.Lag)
 	if x.begun = x.begun || !x.behind; x.whole() != wasWhole {
 		x.wakeAll()
 	}
 }
 
 // Behind says that the book may lack what the network has long had. The node must then give no answer.
-func (x *Exchange) Behind() bool { return x.behind }
+func (x *Exchange) Behind() bool { return x.behind || x.diskIsBehind }
+
+// Assured says that a signer may build on the book's plea: it has signed no later one that was confirmed.
+func (x *Exchange) Assured() bool { return x.assured }
+
+// HeldByMost says whether most of this node and its neighbours have a plea on disk, or a later one.
+func (x *Exchange) HeldByMost(p *Plea) bool {
+	holders := 1
+	for _, id := range x.neighbours {
+		if l := x.links[id]; l != nil && !p.Edition.After(l.has[p.Signer]) {
+			holders++
+		}
+	}
+	return 2*holders > len(x.neighbours)+1
+}
 
 // whole says that the node has lost nothing, or has caught up since.
-func (x *Exchange) whole() bool { return x.Intact || x.begun }
+func (x *Exchange) whole() bool { return x.Intact || x.assured }
 
-func (x *Exchange) level(now time.Duration) bool {
+// level says whether the node has what half of its neighbours have, and whether so many of those are whole that one has whatever was [Exchange.HeldByMost].
+func (x *Exchange) level(now time.Duration) (isLevel, vouched bool) {
 	all, linked, level, whole := len(x.neighbours), 0, 0, 0
 	for _, id := range x.neighbours {
 		l := x.links[id]
@@ -191,11 +221,16 @@ func (x *Exchange) level(now time.Duration) bool {
 	}
 	if 2*level < all {
 		x.halfSince = now
-		return false
+		return false, false
 	}
-	// Empty disks are level with each other, so one honest neighbour must be whole, unless nobody is missing. A follower replaces the hosts that are.
-	vouched := whole > rules.MayLie(all+1) || level == all && !x.Follows || x.Sound
-	return x.begun || vouched && (level == linked || now >= x.halfSince+hearAll)
+	isLevel = x.begun || level == linked || now >= x.halfSince+hearAll
+	if x.Follows { // It replaces the hosts that are missing.
+		return isLevel, 2*whole > all
+	}
+	if x.whole() {
+		whole++
+	}
+	return isLevel, 2*whole > all+1 || level == all
 }
 
 func appendOffer(b []byte, s Signer, e Edition) []byte {

@@ -52,8 +52,10 @@ func (in *intake) chargeCommon(now time.Duration, plea []byte) {
 
 // source is a link as one that we take pleas from.
 type source struct {
-	greeted, answered, saysWhole bool
-	offers                       map[Signer]offer
+	greeted, answered, saysWhole, gaveFormer bool
+	// has is what it says that it has on disk, of each signer that is heard.
+	has    map[Signer]Edition
+	offers map[Signer]offer
 	// queue has the signers of those offers that are not awaited, and awaited the edition that each of the others must have.
 	queue   []Signer
 	awaited map[Signer]Edition
@@ -94,13 +96,17 @@ func (x *Exchange) takeOffers(s *source, r *wire.Reader) error {
 	missed := !s.saysWhole || x.cutOff // Until it is whole, what it offers may be old.
 	s.saysWhole = r.Byte() == 1
 	if !s.answered {
-		s.answered, s.offers, s.awaited = true, map[Signer]offer{}, map[Signer]Edition{}
+		s.answered, s.offers, s.awaited, s.has = true, map[Signer]offer{}, map[Signer]Edition{}, map[Signer]Edition{}
 	}
+	voices := x.book.Voices()
 	for r.More() {
 		signer, edition := readOffer(r)
 		o, waits := s.offers[signer]
 		if r.Err() != nil || !waits && len(s.offers) == maxOffers {
 			return errors.Join(r.Err(), errors.New("the offers of pleas are malformed, or too many"))
+		}
+		if voices.Hears(signer) {
+			s.has[signer] = edition
 		}
 		if !edition.After(o.latest) || !edition.After(x.book.edition(signer)) {
 			continue
@@ -132,7 +138,7 @@ func (x *Exchange) fetch(now time.Duration, s *source, send func([]byte)) {
 			o.owed = Edition{}
 			s.set(signer, o)
 		}
-		if free && heard && !early && len(s.awaited) < maxWants && x.mayAsk(now, voices, signer, o) {
+		if free && heard && !early && o.latest.After(x.book.fetched(signer).Edition) && len(s.awaited) < maxWants && x.mayAsk(now, voices, signer, o) {
 			s.awaited[signer], frame = o.latest, signer.appendTo(frame)
 		} else {
 			s.queue = append(s.queue, signer)
@@ -166,17 +172,21 @@ func (x *Exchange) takePlea(now time.Duration, s *source, r *wire.Reader) error 
 	}
 	// Frames come in order, so this is no older than any offer that has come meanwhile.
 	delete(s.awaited, signer)
+	o := s.offers[signer]
 	s.set(signer, offer{})
 	err := x.put(now, signer, offered, r.Rest())
 	if err != nil {
 		s.restUntil = now + rest
+	} else if got := x.book.fetched(signer).Edition; o.owed != (Edition{}) && got.After(x.book.edition(signer)) { // It is owed until it is saved.
+		s.set(signer, offer{got, got})
+		s.queue = append(s.queue, signer)
 	}
 	return err
 }
 
 func (x *Exchange) put(now time.Duration, signer Signer, offered Edition, encoded []byte) error {
 	in := &x.intake
-	if have := x.book.Plea(signer); have != nil && bytes.Equal(have.encoded, encoded) && !offered.After(have.Edition) {
+	if have := x.book.fetched(signer); bytes.Equal(have.encoded, encoded) && !offered.After(have.Edition) {
 		in.chargeCommon(now, encoded)
 		return nil
 	}
@@ -187,7 +197,7 @@ func (x *Exchange) put(now time.Duration, signer Signer, offered Edition, encode
 	if p.Signer != signer || offered.After(p.Edition) {
 		return fmt.Errorf("the plea of %v is not the one that was offered", signer)
 	}
-	if err = x.book.Put(p); errors.Is(err, ErrReplaced) {
+	if err = x.book.take(now, p); errors.Is(err, ErrReplaced) {
 		in.chargeCommon(now, encoded)
 		return nil
 	} else if err != nil {

@@ -185,9 +185,9 @@ func (a Author) Revise(last *Plea, now time.Time, changes ...Change) (*Plea, err
 	last = cmp.Or(last, &Plea{})
 	requests := last.Standing(now)
 	for _, c := range changes {
-		before := len(requests)
-		if requests = c.applyTo(requests); c.Undo && len(requests) == before {
-			return nil, fmt.Errorf("%w: %v does not ask to clear %x", ErrNotAsked, a.Signer, c.Keys[0])
+		var err error
+		if requests, err = c.applyTo(requests); err != nil {
+			return nil, err
 		}
 	}
 	// The clock puts it after editions that the signer has forgotten.

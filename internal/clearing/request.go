@@ -87,18 +87,34 @@ func NewChange(keys [][]byte, reason string, now time.Time, life time.Duration, 
 	return c, c.check()
 }
 
-// applyTo replaces the requests that this one covers. Undoing takes back all that are for the same message,
-// whether that was named by a copy or by its fingerprint. Another message keeps a key that it shares.
-func (c Change) applyTo(requests []Request) []Request {
+// applyTo replaces the requests for the same message that this one covers.
+//
+// Undoing takes back those that begin with one of its keys. Failing that, any key will do that only one request has.
+func (c Change) applyTo(requests []Request) ([]Request, error) {
 	named := map[string]bool{}
 	for _, key := range c.Keys {
 		named[key] = true
 	}
 	if c.Undo {
-		return slices.DeleteFunc(requests, func(r Request) bool { return named[r.Keys[0]] || slices.Contains(r.Keys, c.Keys[0]) })
+		return c.undo(requests, func(r Request) bool { return named[r.Keys[0]] })
 	}
 	covered := func(r Request) bool {
-		return !slices.ContainsFunc(r.Keys, func(key string) bool { return !named[key] })
+		return r.Keys[0] == c.Keys[0] && !slices.ContainsFunc(r.Keys, func(key string) bool { return !named[key] })
 	}
-	return append(slices.DeleteFunc(requests, covered), c.Request)
+	return append(slices.DeleteFunc(requests, covered), c.Request), nil
+}
+
+func (c Change) undo(requests []Request, named func(Request) bool) ([]Request, error) {
+	if slices.ContainsFunc(requests, named) {
+		return slices.DeleteFunc(requests, named), nil
+	}
+	has := func(r Request) bool { return slices.Contains(r.Keys, c.Keys[0]) }
+	first := slices.IndexFunc(requests, has)
+	if first < 0 {
+		return nil, fmt.Errorf("%w: no request of yours has %x", ErrNotAsked, c.Keys[0])
+	}
+	if slices.ContainsFunc(requests[first+1:], has) {
+		return nil, fmt.Errorf("%w: several messages share %x; name one as `clear --list` does, such as %x", ErrNotAsked, c.Keys[0], requests[first].Keys[0])
+	}
+	return slices.Delete(requests, first, first+1), nil
 }

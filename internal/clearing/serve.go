@@ -42,6 +42,9 @@ func newOffering(whole bool) []byte {
 func (x *Exchange) serve(now time.Duration, id roster.ID, c *client, send func([]byte)) {
 	due := !c.told || c.toldWhole != x.whole()
 	if c.greetedUs && (due || c.toldUntil != x.book.Changes()) {
+		if !c.told {
+			x.returnFormer(id, send)
+		}
 		var news []*Plea
 		news, c.toldUntil = x.book.Since(c.toldUntil)
 		frame := newOffering(x.whole())

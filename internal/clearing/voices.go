@@ -4,16 +4,21 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
 // maxVoices is how many members speak for a larger roster. Each version draws them anew, so liars cannot gather there.
 const maxVoices = 1024
+
+// maxCouncils is through how many changes of the authorities their clearings last.
+const maxCouncils = 16
 
 // Voices is whose pleas count under one roster version, and whose are kept. It never changes.
 type Voices struct {
@@ -25,6 +30,10 @@ type Voices struct {
 	rosters *roster.Chain
 	// heard has the signers of the versions around it too, so that a change of roster finds their pleas in place. Those that count are true.
 	heard map[Signer]bool
+	// councils has the earlier sets of authorities, and goneIn the first version without each former one. mayLie is how many present ones may.
+	councils []*genesis.Policy
+	goneIn   map[Signer]uint64
+	mayLie   int
 }
 
 // Count is a number of signers.
@@ -38,15 +47,60 @@ func (c *Count) add(s Signer) {
 	}
 }
 
-func (c Count) reaches(needed Count) bool {
-	return c.Members >= needed.Members || c.Authorities >= needed.Authorities
+// carry says whether some askers clear a key, given how many of them count.
+//
+// Replacing an authority ends no clearing: the quorum may come from an earlier council, while it has more present authorities than may lie.
+func (v *Voices) carry(c Count, askers iter.Seq[Signer]) bool {
+	if c.Members >= v.Needed.Members || c.Authorities >= v.Needed.Authorities {
+		return true
+	}
+	return c.Authorities > v.mayLie && slices.ContainsFunc(v.councils, func(council *genesis.Policy) bool {
+		asking := 0
+		for s := range askers {
+			if slices.Contains(council.Authorities, s.Authority) {
+				asking++
+			}
+		}
+		return asking >= v.Needed.Authorities
+	})
+}
+
+// Suffice says whether some signers would clear a key.
+func (v *Voices) Suffice(signers []Signer) bool {
+	var c Count
+	for _, s := range signers {
+		if v.heard[s] {
+			c.add(s)
+		}
+	}
+	return v.carry(c, slices.Values(signers))
+}
+
+// hearCouncils notes the authorities as they were before their latest changes.
+func (v *Voices) hearCouncils(g *genesis.Genesis) {
+	present := v.rosters.Latest().PolicyUnder(g).Authorities
+	for _, change := range slices.Backward(v.rosters.Changes()) {
+		before, after := v.rosters.Signers(change.Version), change.PolicyUnder(g)
+		if len(v.councils) == maxCouncils || slices.Equal(before.Authorities, after.Authorities) {
+			continue
+		}
+		if change.Version <= v.Version {
+			v.councils = append(v.councils, before)
+		}
+		for _, key := range before.Authorities {
+			if s := (Signer{Authority: key}); v.goneIn[s] == 0 && !slices.Contains(present, key) {
+				counts := v.heard[s]
+				v.goneIn[s], v.heard[s] = change.Version, counts
+			}
+		}
+	}
 }
 
 // NewVoices takes a chain that will not change, and its version that is in force.
 func NewVoices(g *genesis.Genesis, rosters *roster.Chain, inForce *roster.Roster) *Voices {
 	v := &Voices{
 		Version: inForce.Version, Needed: Count{membersNeeded(inForce.Len()), inForce.PolicyUnder(g).Quorum},
-		rosters: rosters, heard: map[Signer]bool{},
+		rosters: rosters, heard: map[Signer]bool{}, goneIn: map[Signer]uint64{}, mayLie: rules.MayLie(len(inForce.PolicyUnder(g).Authorities)),
 	}
 	for _, r := range rosters.Versions() {
 		if r.Version < min(inForce.Version, rosters.Latest().Version-1) {
@@ -60,6 +114,7 @@ func NewVoices(g *genesis.Genesis, rosters *roster.Chain, inForce *roster.Roster
 			hear(Signer{Authority: key})
 		}
 	}
+	v.hearCouncils(g)
 	return v
 }
 
@@ -94,9 +149,11 @@ func (v *Voices) Hears(s Signer) bool {
 
 func (v *Voices) latest() uint64 { return v.rosters.Latest().Version }
 
+func (v *Voices) keyOf(id roster.ID) (sig.PublicKey, bool) { return v.rosters.Latest().Key(id) }
+
 // Check returns an error unless a plea is by a signer that is heard, under that signer's key.
 func (v *Voices) Check(p *Plea) error {
-	if !v.Hears(p.Signer) {
+	if gone := v.goneIn[p.Signer]; !v.Hears(p.Signer) || gone != 0 && p.Edition.Roster >= gone {
 		return fmt.Errorf("%v has no voice under roster %d; `tallyfold roster show` names its members and authorities", p.Signer, v.Version)
 	}
 	if p.Edition.Roster > v.latest() {

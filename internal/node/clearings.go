@@ -4,8 +4,6 @@ package node
 
 import (
 	"bytes"
-	"errors"
-	"time"
 
 	"tallyfold.org/tallyfold/internal/clearing"
 	"tallyfold.org/tallyfold/internal/clock"
@@ -38,9 +36,9 @@ func newWithClearings(m peer.Machine, g *genesis.Genesis, network *sig.Network, 
 func (n *node) addClearings(m peer.Machine, now clock.Time) peer.Machine {
 	network := sig.NewNetwork(n.home.Genesis.ID())
 	c := newWithClearings(m, n.home.Genesis, network, now)
-	store := pleas.Open(n.home.Dir, network, c.book, n, n.log)
+	store := pleas.Open(n.home.Dir, network, c.book, pleader{n, c.exchange}, n.log)
 	n.local.Clearings, n.local.Pleas, c.save = c.book, store, store.Changed
-	c.exchange.Intact, c.exchange.Follows = store.Intact(n.lostData), !n.role.member
+	c.exchange.Intact, c.exchange.Follows, c.exchange.Self = store.Intact(n.lostData), !n.role.member, n.role.id
 	return c
 }
 
@@ -49,20 +47,6 @@ func RelayingPleas(m peer.Machine, cfg peer.Config, now clock.Time) peer.Machine
 	c := newWithClearings(m, cfg.Genesis, cfg.Network, now)
 	c.save, c.exchange.Intact = func() {}, cfg.FirstStart
 	return c
-}
-
-// Signer is [pleas.Node.Signer].
-func (n *node) Signer() (clearing.Signer, bool) {
-	return clearing.Signer{Member: n.role.id}, n.role.member
-}
-
-// Current is [pleas.Node.Current].
-func (n *node) Current() (time.Time, error) {
-	standing, now := n.driver.Standing()
-	if why := standing.Stale(now); why != "" {
-		return now.Wall, errors.New(why)
-	}
-	return now.Wall, nil
 }
 
 func (c *withClearings) LinkUp(now clock.Time, id roster.ID) {
@@ -110,7 +94,7 @@ func (c *withClearings) Tick(now clock.Time) peer.Effects {
 	c.exchange.Tick(now.Mono, wasStale || stale, func(to roster.ID, frame []byte) {
 		fx.Frames = append(fx.Frames, peer.Frame{To: to, Bytes: frame})
 	})
-	if changes := c.book.Changes(); changes != c.changes {
+	if changes := c.book.Changes(); changes != c.changes || c.book.Waits(now.Mono) {
 		c.changes = changes
 		c.save()
 	}

@@ -41,6 +41,7 @@ func (s *service) serve(ctx context.Context) error {
 	mux.HandleFunc("POST "+remote.SealPath, s.takeSeal)
 	mux.HandleFunc("GET "+councilPath+"{version}", s.forAuthorities(s.giveState))
 	mux.HandleFunc("GET "+recordsPath+"{digest}", s.forAuthorities(s.giveRecord))
+	mux.HandleFunc("GET "+remote.PleaPath, s.givePlea)
 	mux.HandleFunc("GET "+statusPath, s.giveStatus)
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

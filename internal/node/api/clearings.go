@@ -26,12 +26,12 @@ func clearingRoutes() []route {
 	return []route{{
 		method: http.MethodPost, path: "/v1/clearings", handle: (*server).clear,
 		id: "clear", summary: "Ask, as this member, that a message be marked no more",
-		description: "Answers, for the first key, once the request is on disk. Asking again renews it.",
+		description: "Answers, for the first key, once the request is on the disks of most of the node's neighbours. Asking again renews it.",
 		request:     client.ClearRequest{}, answer: client.ClearingCertificate{},
 		refusals: map[int]string{
 			http.StatusForbidden:           "The client is not on the node's own machine, or the node is a follower.",
 			http.StatusConflict:            "The member has no room for another request, or none to undo.",
-			http.StatusServiceUnavailable:  "The node is stale.",
+			http.StatusServiceUnavailable:  "The node is stale; or it has the request, and too few others do yet.",
 			http.StatusInsufficientStorage: "The request could not be saved.",
 		},
 	}, {
@@ -53,9 +53,9 @@ func clearingRoutes() []route {
 	}, {
 		method: http.MethodPost, path: "/v1/pleas", handle: (*server).addPlea,
 		id: "addPlea", summary: "Give the network an authority's signed plea",
-		description: "A member checks it, saves it and passes it on. Repeating the call does no harm.",
+		description: "A member checks it, and answers once most of its neighbours have it on disk. Repeating the call does no harm.",
 		request:     document{contentType: binaryType}, answer: client.Standing{},
-		refusals: map[int]string{http.StatusForbidden: "The node is a follower.", http.StatusConflict: "Its signer has made a later one."},
+		refusals: map[int]string{http.StatusForbidden: "The node is a follower.", http.StatusConflict: "Its signer has made a later one.", http.StatusServiceUnavailable: "Too few other members have it yet."},
 	}}
 }
 
@@ -86,7 +86,7 @@ func refusePlea(err error, otherwise int) error {
 	switch {
 	case errors.Is(err, pleas.ErrFollower):
 		return refusal{http.StatusForbidden, err}
-	case errors.Is(err, pleas.ErrStale):
+	case errors.Is(err, pleas.ErrStale), errors.Is(err, pleas.ErrNotSpread):
 		return refusal{http.StatusServiceUnavailable, err}
 	case errors.Is(err, pleas.ErrDisk):
 		return refusal{http.StatusInsufficientStorage, err}
@@ -152,10 +152,10 @@ func (s *server) plea(r *http.Request) (any, error) {
 	if err := signer.Authority.UnmarshalText([]byte(r.PathValue("authority"))); err != nil {
 		return nil, malformed("%v", err)
 	}
-	if why := answer.Now(s.node).Why; why != "" { // The authority would sign away requests that this node has missed.
-		return nil, refuse(http.StatusServiceUnavailable, "this node is stale: %s", why)
+	p, err := s.local.Pleas.Latest(signer)
+	if err != nil { // The authority would sign away requests that this node has missed.
+		return nil, refusePlea(err, http.StatusInternalServerError)
 	}
-	p := s.local.Clearings.Plea(signer)
 	if p == nil || !signer.IsAuthority() {
 		return nil, refuse(http.StatusNotFound, "that authority has not asked to clear anything")
 	}

@@ -25,6 +25,7 @@ type pleader struct {
 }
 
 func (pleader) Signer() (clearing.Signer, bool) { return clearing.Signer{}, true }
+func (pleader) Spread(*clearing.Plea) bool      { return true }
 func (pleader) Current() (time.Time, error)     { return rulestest.Start, nil }
 
 func (p pleader) Standing() (peer.Standing, clock.Time) {

@@ -1,7 +1,8 @@
 // Package pleas keeps a node's book of clearings on disk, and signs its operator's requests.
 //
-// Those are in plea.v1, beside the keys, and are there before they are acknowledged. A copy of each
-// voice's plea is in data/pleas/ a moment later; neighbours give again whatever is lost there.
+// Those are in plea.v1, beside the keys. A copy of each voice's plea is in data/pleas/.
+//
+// Invariant: a plea counts only once it is on this disk, and is confirmed only once it is on most of the neighbours' too.
 package pleas
 
 import (
@@ -12,9 +13,12 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tallyfold.org/tallyfold/internal/clearing"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -27,19 +31,27 @@ const FileName = "plea" + extension
 
 const extension = ".v1"
 
-// saveEvery is the least time between two passes, and the wait after one that has failed.
-const saveEvery = time.Second
+// retryAfter is the wait after a pass that has failed.
+const retryAfter = time.Second
+
+// writers is how many copies are saved at once, so that they share the disk's syncs.
+const writers = 16
 
 // Node is what a store asks of the node that it is in.
 type Node interface {
 	// Signer returns false for a follower.
 	Signer() (clearing.Signer, bool)
-	// Current returns the time, or an error if the node is stale.
+	// Current returns the time, or an error if the node may lack a plea that was confirmed.
 	Current() (time.Time, error)
+	// Spread waits a while for most of the neighbours to have a plea on disk, and says whether they do.
+	Spread(*clearing.Plea) bool
 }
 
 // A Store is safe for concurrent use.
 type Store struct {
+	// Lost says that copies were missing at the start.
+	Lost bool
+
 	dir     string
 	network *sig.Network
 	book    *clearing.Book
@@ -59,6 +71,7 @@ type Store struct {
 // Open fills a book from a node's folder.
 func Open(dir string, network *sig.Network, book *clearing.Book, node Node, log *slog.Logger) *Store {
 	s := &Store{dir: dir, network: network, book: book, node: node, log: log, changed: make(chan struct{}, 1), saved: map[string]clearing.Edition{}}
+	book.AwaitDisk()
 	var err error
 	if s.own, err = ReadOwn(dir, network); err != nil {
 		log.Warn("this member's requests to clear could not be read", "error", err)
@@ -70,7 +83,8 @@ func Open(dir string, network *sig.Network, book *clearing.Book, node Node, log 
 		if p, err := read(path, network); err != nil {
 			log.Warn("a copy of a plea is damaged, and will be fetched again", "error", err)
 			s.incomplete = true
-		} else if book.Put(p) == nil {
+		} else {
+			book.Restore(p)
 			s.saved[path] = p.Edition
 		}
 	}
@@ -109,6 +123,7 @@ func (s *Store) Intact(lost bool) bool {
 	if s.incomplete = s.incomplete || lost || unmarked == nil; s.incomplete {
 		_ = disk.Write(s.incompleteMark(), nil, disk.Public) // A full disk must not stop a start.
 	}
+	s.Lost = s.incomplete
 	return !s.incomplete
 }
 
@@ -126,19 +141,47 @@ func (s *Store) noteComplete() error {
 	return err
 }
 
-// Submit takes a plea that was signed elsewhere, and returns once it is on disk.
+// Latest returns the plea on which a signer may build, or nil.
+func (s *Store) Latest(signer clearing.Signer) (*clearing.Plea, error) {
+	if _, err := s.node.Current(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrStale, err)
+	}
+	return s.book.Plea(signer), nil
+}
+
+// Submit takes a plea that was signed elsewhere, and returns once it is safe.
 func (s *Store) Submit(encoded []byte) error {
 	p, err := clearing.Read(s.network, encoded)
 	if _, member := s.node.Signer(); !member {
 		err = ErrFollower
 	}
 	if err == nil {
-		err = s.book.Put(p)
+		err = s.add(p)
 	}
 	if err != nil {
 		return err
 	}
-	return s.saveCopies()
+	return s.confirm(p)
+}
+
+func (s *Store) add(p *clearing.Plea) error {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	if err := s.book.Admits(p); err != nil {
+		return err
+	}
+	if err := s.write(p); err != nil {
+		return err
+	}
+	return s.book.Put(p)
+}
+
+// confirm waits for a plea to be safe. That of a member who is not drawn goes nowhere until it is.
+func (s *Store) confirm(p *clearing.Plea) error {
+	if s.book.Voices().Hears(p.Signer) && !s.node.Spread(p) {
+		return ErrNotSpread
+	}
+	return nil
 }
 
 // Changed says that the book has. It never waits.
@@ -151,40 +194,67 @@ func (s *Store) Changed() {
 
 // Keep has the folder follow the book, and the node's own plea follow its key, until ctx is done.
 func (s *Store) Keep(ctx context.Context) {
+	var retry <-chan time.Time
 	for failing := false; ctx.Err() == nil; {
+		changed := s.changed
+		if failing {
+			changed = nil
+		}
 		select {
-		case <-s.changed:
+		case <-changed:
+		case <-retry:
 		case <-ctx.Done():
 		}
-		err := errors.Join(s.renew(), s.saveCopies(), s.noteComplete())
-		if err != nil {
-			s.Changed()
+		err := errors.Join(s.saveCopies(), s.renew(), s.noteComplete())
+		if retry = nil; err != nil {
+			retry = time.After(retryAfter)
 		}
 		was := failing
-		if failing = err != nil && !errors.Is(err, ErrStale); failing && !was {
+		if failing = errors.Is(err, ErrDisk) || err != nil && !errors.Is(err, ErrStale); failing && !was {
 			s.log.Warn("could not keep the clearings up to date on disk; trying again", "error", err)
 		}
-		select {
-		case <-time.After(saveEvery):
-		case <-ctx.Done():
+	}
+}
+
+func (s *Store) pathOf(p *clearing.Plea) string {
+	return filepath.Join(s.copiesDir(), strings.ReplaceAll(p.Signer.String(), " ", "-")+extension)
+}
+
+// write saves the copies of some pleas, unless they are there.
+func (s *Store) write(pleas ...*clearing.Plea) error {
+	var writing errgroup.Group
+	writing.SetLimit(writers)
+	for _, p := range pleas {
+		if path := s.pathOf(p); s.saved[path] != p.Edition {
+			writing.Go(func() error { return disk.Write(path, p.Bytes(), disk.Public) })
 		}
 	}
+	if err := writing.Wait(); err != nil {
+		return fmt.Errorf("%w: %w", ErrDisk, err)
+	}
+	for _, p := range pleas {
+		s.saved[s.pathOf(p)] = p.Edition
+	}
+	return nil
 }
 
 func (s *Store) saveCopies() error {
 	s.saving.Lock()
 	defer s.saving.Unlock()
-	all, _ := s.book.Since(0)
-	wanted := map[string]bool{}
-	for _, p := range all {
-		path := filepath.Join(s.copiesDir(), strings.ReplaceAll(p.Signer.String(), " ", "-")+extension)
-		if wanted[path] = true; s.saved[path] == p.Edition {
-			continue
+	for fetched := range slices.Chunk(s.book.Unsaved(), writers) {
+		if err := s.write(fetched...); err != nil {
+			return err
 		}
-		if err := disk.Write(path, p.Bytes(), disk.Public); err != nil {
-			return fmt.Errorf("%w: %w", ErrDisk, err)
+		for _, p := range fetched {
+			s.book.Restore(p)
 		}
-		s.saved[path] = p.Edition
+	}
+	kept, wanted := s.book.Kept(), map[string]bool{}
+	if err := s.write(kept...); err != nil {
+		return err
+	}
+	for _, p := range kept {
+		wanted[s.pathOf(p)] = true
 	}
 	for path := range s.saved {
 		if !wanted[path] {

@@ -25,9 +25,11 @@ type member struct {
 	dir   string
 	id    roster.ID
 	stale error
+	alone bool
 }
 
 func (m *member) Signer() (clearing.Signer, bool) { return clearing.Signer{Member: m.id}, true }
+func (m *member) Spread(*clearing.Plea) bool      { return !m.alone }
 func (m *member) Current() (time.Time, error)     { return rulestest.Start, m.stale }
 
 func newMember(t *testing.T, peers int) *member {
@@ -121,7 +123,7 @@ func TestARequestThatCannotBeSavedIsRefusedAndNotSpread(t *testing.T) {
 	m.offers("")
 }
 
-func TestOthersPleasAreKeptUntilTheyHaveNoVoice(t *testing.T) {
+func TestOthersPleasCountUntilTheyHaveNoVoiceAndAreKeptForTheirReturn(t *testing.T) {
 	m, other := newMember(t, 5), clearing.Signer{Member: 1}
 	m.must(m.Submit(rulestest.Must(clearing.Author{Network: m.network, Signer: other, Key: m.Key(1), Roster: 1}.Revise(nil, rulestest.Start)).Bytes()))
 	m.must(os.WriteFile(filepath.Join(m.copiesDir(), "member-2.v1"), []byte("rot"), 0o600))
@@ -131,9 +133,42 @@ func TestOthersPleasAreKeptUntilTheyHaveNoVoice(t *testing.T) {
 	m.next(func(d *roster.Draft) { _ = d.Leave(1) })
 	m.next()
 	m.must(m.saveCopies())
-	if left, err := os.ReadDir(m.copiesDir()); len(left) > 0 || err != nil {
+	if left, err := os.ReadDir(m.copiesDir()); len(left) != 1 || err != nil {
 		t.Errorf("%v are left (%v)", left, err)
 	}
+	if m.start(); m.book.Plea(other) != nil {
+		t.Error("it still counts")
+	}
+	var back roster.ID
+	m.next(func(d *roster.Draft) {
+		back = d.Join(m.Key(1).Public(), m.network.VoteKey(m.Key(1)), "back.invalid:7400")
+	})
+	if m.book.Former(back) == nil {
+		t.Error("it cannot be handed back")
+	}
+}
+
+func TestAPleaThatFewOthersHaveIsNotConfirmed(t *testing.T) {
+	m := newMember(t, 4)
+	m.alone = true
+	other := rulestest.Must(clearing.Author{Network: m.network, Signer: clearing.Signer{Member: 1}, Key: m.Key(1), Roster: 1}.Revise(nil, rulestest.Start))
+	for _, err := range []error{m.ask('a'), m.Submit(other.Bytes())} {
+		if !errors.Is(err, ErrNotSpread) {
+			t.Errorf("the client is told %v", err)
+		}
+	}
+	m.offers("a")
+}
+
+func TestRequestsFollowAMemberThatIsRekeyedWhileItIsAway(t *testing.T) {
+	m, fresh := newMember(t, 5), sig.FromSeed([32]byte{1})
+	m.must(errors.Join(m.ask('a'), home.WriteKey(m.dir, fresh)))
+	m.next(func(d *roster.Draft) { _ = d.Rekey(0, fresh.Public(), m.network.VoteKey(fresh)) })
+	m.next(func(d *roster.Draft) { _ = d.Leave(0) })
+	m.next(func(d *roster.Draft) { m.id = d.Join(fresh.Public(), m.network.VoteKey(fresh), "back.invalid:7400") })
+	m.start()
+	m.must(m.renew())
+	m.offers("a")
 }
 
 func TestRequestsFollowTheirMemberToANewKeyAndANewID(t *testing.T) {
