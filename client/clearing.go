@@ -52,7 +52,7 @@ type ClearingCertificate struct {
 	Network       Hex      `json:"network" doc:"The network's id."`
 	RosterVersion uint64   `json:"roster_version" doc:"The roster whose members and authorities are counted."`
 	Askers        []Asker  `json:"askers"`
-	Pleas         [][]byte `json:"pleas" doc:"If the key is cleared, as few of the askers' signed pleas as show that."`
+	Pleas         [][]byte `json:"pleas" doc:"If the key is cleared, the askers' signed pleas."`
 }
 
 // Asker is one signer's request.

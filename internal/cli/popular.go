@@ -41,6 +41,9 @@ func showPopular(w io.Writer, page client.Page) {
 		fmt.Fprintln(w, "FINGERPRINT\tSCHEME\tHOLDERS\tCOUNTED IN\tSTATUS")
 	}
 	for _, e := range page.Items {
+		if e.Cleared {
+			e.Status += ", cleared"
+		}
 		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", e.Fingerprint, e.Scheme, e.Count, e.CountedIn, e.Status)
 	}
 	fmt.Fprintln(w, describeStanding(page.Standing))

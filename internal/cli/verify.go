@@ -30,12 +30,14 @@ func newVerify() *cobra.Command {
 				return err
 			}
 			data = plaintext.Decode(data)
-			if chain, err = chainAround(dir, chain, verify.RosterVersion(data)); err != nil {
+			around, err := chainAround(dir, chain, verify.RosterVersion(data))
+			if err != nil {
 				return err
 			}
-			verifier := verify.New(g, chain, time.Now())
+			verifier := verify.New(g, around, time.Now())
+			verifier.Present = chain
 			verifier.Past = func(version uint64) *roster.Roster {
-				past, _ := home.ReadPastVersion(dir, chain, version) // The verifier says which one it lacks.
+				past, _ := home.ReadPastVersion(dir, around, version) // The verifier says which one it lacks.
 				return past
 			}
 			shown, err := verifier.File(data)

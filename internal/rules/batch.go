@@ -136,6 +136,13 @@ func (in Inclusion) Pledges(i int) bool {
 	return i+1 < len(in.Digests) && in.Digests[i] == in.Digests[i+1]
 }
 
+// Saves says whether the receipt of one of an item's committees, by [Assignment.Choice], saves a report that it includes.
+// The twin's receipt for other mail covers the holder's copies in the same batch too, which it does not pass home.
+func (in Inclusion) Saves(choice int, report [32]byte) bool {
+	const twin = 1
+	return choice != twin || in.Pledges(slices.Index(in.Digests, report))
+}
+
 // Inclusions returns one for each holder in the batch.
 func (b *Batch) Inclusions() []Inclusion {
 	inclusions := make([]Inclusion, b.leaves())

@@ -2,14 +2,18 @@ package verify
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"reflect"
+	"slices"
 	"strings"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clearing"
+	"tallyfold.org/tallyfold/internal/node/answer"
 )
 
 // clearing counts the pleas as a node would, in the last second for which the file says that they hold.
@@ -40,13 +44,68 @@ func (v Verifier) clearing(c client.ClearingCertificate) (string, error) {
 		return "", fmt.Errorf("%d members and %d authorities ask for that until %s, and it takes %d or %d",
 			a.Asking.Members, a.Asking.Authorities, until, a.Voices.Needed.Members, a.Voices.Needed.Authorities)
 	}
+	for _, asker := range c.Askers { // Some may ask for less long.
+		if asker.Until.Before(c.Until) {
+			c.Until = asker.Until
+		}
+	}
+	book.Advance(c.Until.Add(-time.Second))
+	all := book.Account(string(key))
+	unbacked, err := compareAskers(c, all)
+	if err = cmp.Or(err, v.heldInItsTime(all)); err != nil {
+		return "", err
+	}
 	var signers []string
 	for _, p := range a.Proof {
 		signers = append(signers, p.Signer.String())
 	}
 	since := "Only a node can tell whether any has since undone that"
-	if !v.now.Before(c.Until) {
+	if v.now.Unix() >= a.Until {
 		since = "That has expired"
 	}
+	if unbacked > 0 {
+		since += fmt.Sprintf(". It names %d more askers without their pleas, and those are NOT checked", unbacked)
+	}
 	return fmt.Sprintf("%x is cleared until %s, under roster %d, at the request of %s. %s", key, until, c.RosterVersion, strings.Join(signers, ", "), since), nil
+}
+
+// compareAskers checks what a file says of its askers against the account of its pleas. It returns
+// how many it names without a plea, as stored files do that have only as many as a clearing takes.
+func compareAskers(c client.ClearingCertificate, a clearing.Account) (unbacked int, err error) {
+	signed := answer.ClearingCertificate(c.Standing, [32]byte{}, a)
+	for _, asker := range signed.Askers {
+		if !slices.ContainsFunc(c.Askers, func(named client.Asker) bool {
+			named.Made, named.Until = named.Made.UTC(), named.Until.UTC()
+			return reflect.DeepEqual(named, asker)
+		}) {
+			return 0, errors.New("its askers, or their dates or reasons, are not those of its pleas")
+		}
+	}
+	members, reason := 0, ""
+	for _, asker := range c.Askers {
+		if reason = cmp.Or(reason, asker.Reason); asker.Member != nil {
+			members++
+		}
+	}
+	if c.Members != members || c.Authorities != len(c.Askers)-members || c.Reason != reason || c.ClearingBar != signed.ClearingBar {
+		return 0, errors.New("its numbers or its reason are not those of its askers")
+	}
+	return len(c.Askers) - len(signed.Askers), nil
+}
+
+// heldInItsTime refuses askers who were enough only under a version that had ended when they asked, or are too few now.
+func (v Verifier) heldInItsTime(a clearing.Account) error {
+	var signers []clearing.Signer
+	next := v.rosters.Version(a.Voices.Version + 1)
+	for _, asker := range a.Askers {
+		if next != nil && v.genesis.EpochAt(time.Unix(asker.Made, 0)) > next.FromEpoch && slices.Contains(a.Proof, asker.Plea) {
+			return fmt.Errorf("%v asked after roster %d had ended", asker.Plea.Signer, a.Voices.Version)
+		}
+		signers = append(signers, asker.Plea.Signer)
+	}
+	inForce := v.Present.At(v.genesis.EpochAt(v.now))
+	if v.now.Unix() < a.Until && inForce.Version > a.Voices.Version && !clearing.NewVoices(v.genesis, v.Present, inForce).Suffice(signers) {
+		return fmt.Errorf("its askers are too few under roster %d, which is now in force; ask a node whether it is still cleared", inForce.Version)
+	}
+	return nil
 }

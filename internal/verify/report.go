@@ -36,6 +36,9 @@ func (v Verifier) report(r client.Report) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if !inclusion.Saves(r.Attempt, report.Digest()) {
+		return "", errors.New("the item's twin has only a copy of the report, and has not pledged to pass it home")
+	}
 	if err := receipted(version, item, inclusion, r); err != nil {
 		return "", err
 	}

@@ -3,7 +3,7 @@
 // It trusts genesis and the rosters, and nothing in the file: the jury or committee is
 // drawn again from the roster version that the file names, and judged by the rules that
 // peers use. What passes was signed by a majority of it. The "epoch" and "stale" that
-// every answer carries are the exporting node's own word, and are not read.
+// every answer carries, and a listing's "cleared", are the exporting node's own word, and are not read.
 package verify
 
 import (
@@ -24,12 +24,14 @@ import (
 )
 
 // MaxFileBytes has room for the pleas behind any clearing.
-const MaxFileBytes = 32 << 20
+const MaxFileBytes = 64 << 20
 
 // Verifier checks one network's files.
 type Verifier struct {
 	// Past returns a version that is before the chain's, or nil if there is none. It may be nil.
 	Past func(version uint64) *roster.Roster
+	// Present is the latest chain, which is not the one given to New if the file is old.
+	Present *roster.Chain
 
 	genesis *genesis.Genesis
 	network *sig.Network
@@ -39,7 +41,7 @@ type Verifier struct {
 
 // New takes the rosters' signatures as checked. It accepts no certificate from later than now.
 func New(g *genesis.Genesis, rosters *roster.Chain, now time.Time) Verifier {
-	return Verifier{genesis: g, network: sig.NewNetwork(g.ID()), rosters: rosters, now: now}
+	return Verifier{Present: rosters, genesis: g, network: sig.NewNetwork(g.ID()), rosters: rosters, now: now}
 }
 
 // File checks a certificate, a clearing, a head or a saved report, in JSON, and returns in words what it shows.

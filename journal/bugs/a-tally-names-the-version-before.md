@@ -14,4 +14,6 @@ The committees of both versions are asked, so the holders and the count are righ
 
 **Test.** `TestAnEpochOfAnOutageIsTalliedUnderItsOwnVersion`.
 
+The script that showed it on real processes depends on timing: in our one run without this fix it passed too.
+
 **Cost.** None found.

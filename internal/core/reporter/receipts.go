@@ -2,7 +2,6 @@ package reporter
 
 import (
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/samber/lo"
@@ -43,8 +42,7 @@ func (r *Reporter) ends(receipt rules.Receipt) iter.Seq2[*attempt, int] {
 				continue
 			}
 			choice, belongs := b.pending[digest].assigned.Choice(receipt.Committee)
-			// The twin's receipt for other mail covers the holder's Copies in the same batch too, which it does not pass home.
-			if belongs && (choice != atTwin || receipt.Pledges(slices.Index(receipt.Digests, digest))) && !yield(b.pending[digest], choice) {
+			if belongs && receipt.Saves(choice, digest) && !yield(b.pending[digest], choice) {
 				return
 			}
 		}

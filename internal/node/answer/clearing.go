@@ -28,9 +28,13 @@ func ClearingBar(v *clearing.Voices) client.ClearingBar {
 
 // ClearingCertificate converts an account in full.
 func ClearingCertificate(s client.Standing, network [32]byte, a clearing.Account) client.ClearingCertificate {
+	var pleas []*clearing.Plea
+	if a.Until != 0 {
+		pleas = each(a.Askers, func(a clearing.Asker) *clearing.Plea { return a.Plea })
+	}
 	return client.ClearingCertificate{
 		Standing: s, Clearing: Clearing(a), ClearingBar: ClearingBar(a.Voices), Network: network[:], RosterVersion: a.Voices.Version,
-		Askers: each(a.Askers, asker), Pleas: each(a.Proof, (*clearing.Plea).Bytes),
+		Askers: each(a.Askers, asker), Pleas: each(pleas, (*clearing.Plea).Bytes),
 	}
 }
 

@@ -67,6 +67,8 @@ type server struct {
 	process string
 	started time.Time
 	calls   callCounts
+	// certifying lets one call at a time search the log, which holds up the ticks.
+	certifying chan struct{}
 	// mailWaiting counts the sightings that calls have yet to give the peer.
 	mailWaiting atomic.Int64
 	// mailRefused points to why no key of the latest message was reported, which is nil if one was.
@@ -78,6 +80,7 @@ type server struct {
 // New returns the API of a node of the network that genesis describes.
 func New(g *genesis.Genesis, node Node, local Local) http.Handler {
 	s := &server{node: node, local: local, genesis: g, mux: http.NewServeMux(), process: rand.Text()[:12], started: time.Now()}
+	s.certifying = make(chan struct{}, 1)
 	s.calls.maxWaiting = int64(Connections() * 4 / 5)
 	methods := map[string][]string{}
 	for _, r := range routes() {

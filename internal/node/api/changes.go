@@ -12,6 +12,7 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/node/answer"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // maxWaitChanges cuts a longer ?wait= short.
@@ -71,14 +72,22 @@ func (s *server) changesSince(cursor string) (l listing, news bool) {
 
 // entriesOf returns those that the list has for some fingerprints, under any scheme.
 func (s *server) entriesOf(keys []string) (entries []list.Entry) {
-	for _, key := range keys {
-		for _, scheme := range s.node.Policy().Schemes {
-			if e, listed := s.node.List().Lookup(checkedItem(scheme, []byte(key))); listed {
-				entries = append(entries, e)
-			}
+	for _, item := range underEveryScheme(keys) {
+		if e, listed := s.node.List().Lookup(item); listed {
+			entries = append(entries, e)
 		}
 	}
 	return entries
+}
+
+// underEveryScheme includes one that has been voted out, since its listings stand.
+func underEveryScheme(keys []string) (items []evidence.Item) {
+	for _, key := range keys {
+		for _, scheme := range []evidence.Scheme{evidence.Stamp, evidence.Claim} {
+			items = append(items, checkedItem(scheme.String(), []byte(key)))
+		}
+	}
+	return items
 }
 
 // cursor includes the standing, so that a change of it between two requests is news too.

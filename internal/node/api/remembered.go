@@ -36,12 +36,7 @@ func (s *server) remembered(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, refuse(http.StatusServiceUnavailable, "%v", err)
 	}
-	exempt := map[uint64]bool{}
-	for _, key := range append(s.local.Mail.Allowed.List().Fingerprints(), s.local.Clearings.InForce()...) {
-		for _, scheme := range []evidence.Scheme{evidence.Stamp, evidence.Claim} {
-			exempt[rules.NoteHash(checkedItem(scheme.String(), []byte(key)))] = true
-		}
-	}
+	exempt := s.exemptNotes()
 	page := client.Hashes{Standing: s.standing(), Hashes: make([]byte, 0, 8*len(hashes)), Next: next}
 	for _, hash := range hashes {
 		if !exempt[hash] {
@@ -49,6 +44,15 @@ func (s *server) remembered(r *http.Request) (any, error) {
 		}
 	}
 	return page, nil
+}
+
+// exemptNotes returns the hashes of what is allowed or cleared.
+func (s *server) exemptNotes() map[uint64]bool {
+	exempt := map[uint64]bool{}
+	for _, item := range underEveryScheme(append(s.local.Mail.Allowed.List().Fingerprints(), s.local.Clearings.InForce()...)) {
+		exempt[rules.NoteHash(item)], exempt[rules.NoteHash(rules.ReportedMark+item)] = true, true
+	}
+	return exempt
 }
 
 func (s *server) rememberedNames(r *http.Request) (any, error) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 
@@ -41,6 +42,12 @@ func (s *server) certificate(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	select {
+	case s.certifying <- struct{}{}:
+		defer func() { <-s.certifying }()
+	case <-r.Context().Done():
+		return nil, context.Cause(r.Context())
+	}
 	var body any
 	answer.Read(s.node, func(at answer.Moment) { body, err = s.certify(at, item) })
 	return body, err
@@ -56,7 +63,9 @@ func (s *server) certify(at answer.Moment, item evidence.Item) (any, error) {
 	})
 	switch {
 	case found:
-		return answer.Certificate(at.Standing, s.genesis.ID(), l.Bars(), certificate), nil
+		c := answer.Certificate(at.Standing, s.genesis.ID(), l.Bars(), certificate)
+		c.Cleared = s.local.Clearings.Cleared(item.Fingerprint())
+		return c, nil
 	case listed:
 		return nil, denial{at.Standing, refuse(http.StatusNotFound, "this node lists %v, but its log no longer has the update; ask another node", item)}
 	case at.Doubt.Covers(item):

@@ -1,0 +1,15 @@
+# `verify` passed edited clearings, and ones that never held (C9, F3)
+
+**Found by** a model that tested the API, followers, gateways and clearing, and had not written them (C9), and by another that tested the clients (F3).
+
+**How it showed.** A file with other askers and reasons was `Valid` (C9). So was one in which a third of the members had asked, and which named an older, smaller roster (F3).
+
+**Cause.** It read only the pleas, and counted them under whichever version the file named.
+
+**Fix.** A node exports every asker's plea, and `verify` compares the askers, numbers and reasons with them. It refuses a request that was made after the named version had ended, and a clearing that should still hold but has too few askers under the version in force.
+
+**What remains.** A stored file may name more askers than it has pleas. It still passes, and `verify` says that those are not checked. Signers who backdate their requests can still show that a clearing held under an old roster, if it has since expired.
+
+**Tests.** `TestClearings`.
+
+**Cost.** A file can be three times as large. Beyond 1,024 members, one that rests on members must be exported anew after each version.
