@@ -19,11 +19,16 @@ type Copy struct {
 	Status   string    `json:"status" doc:"What was said of it then."`
 	Keys     []string  `json:"keys,omitempty" doc:"Those whose listing would mark it, in hex."`
 	ScoredBy string    `json:"scored_by,omitempty" doc:"The key that gave it a score, if any did."`
+	Exempt   bool      `json:"exempt,omitempty" doc:"It is now cleared, or allowed by a fingerprint, so no listing would mark it."`
 }
+
+// Unjudged says that the node could not tell then whether the message was listed.
+func (c Copy) Unjudged() bool { return c.Status == Stale || c.Status == Unavailable }
 
 // CopyQuery is the body of POST /v1/mail/copies.
 type CopyQuery struct {
 	Fingerprints []string `json:"fingerprints" doc:"Asks for the messages that have any of these as a key, or were scored by one. If it is empty, for all."`
+	Unjudged     bool     `json:"unjudged,omitempty" doc:"Asks instead for those that were stale or unavailable."`
 	From         uint64   `json:"from,omitempty" doc:"The next of the page before."`
 }
 
@@ -35,8 +40,17 @@ type Copies struct {
 }
 
 // Copies returns the messages of the last week that have any of some keys, or all of them if no key is given.
-func (c *Client) Copies(ctx context.Context, fingerprints ...string) (all []Copy, err error) {
-	for q := (CopyQuery{Fingerprints: append([]string{}, fingerprints...)}); ; {
+func (c *Client) Copies(ctx context.Context, fingerprints ...string) ([]Copy, error) {
+	return c.allCopies(ctx, CopyQuery{Fingerprints: append([]string{}, fingerprints...)})
+}
+
+// UnjudgedCopies returns those of the last week that are [Copy.Unjudged].
+func (c *Client) UnjudgedCopies(ctx context.Context) ([]Copy, error) {
+	return c.allCopies(ctx, CopyQuery{Fingerprints: []string{}, Unjudged: true})
+}
+
+func (c *Client) allCopies(ctx context.Context, q CopyQuery) (all []Copy, err error) {
+	for {
 		page, err := post[Copies](ctx, c, "/v1/mail/copies", q)
 		if all, q.From = append(all, page.Copies...), page.Next; err != nil || page.Next == 0 {
 			return all, err

@@ -45,6 +45,7 @@ type Message struct {
 	ListSigned   bool     `json:"list_signed,omitempty" doc:"The list's domain has signed that header."`
 	Recipients   []string `json:"recipients,omitempty" doc:"All those of the envelope, or none."`
 	Client       string   `json:"client,omitempty" doc:"The IP address that delivered it."`
+	Unanswered   bool     `json:"unanswered,omitempty" doc:"It has been delivered as unavailable, and is sent again to be counted and noted."`
 	AskedMS      int64    `json:"asked_ms,omitempty" doc:"When the filter was given the message, in milliseconds since 1970. If that is over an epoch ago, as after a pause, no key is claimed."`
 	WaitedMS     uint32   `json:"waited_ms,omitempty" doc:"For how long the filter has had the message. A claim is dated so much before this request arrived."`
 }

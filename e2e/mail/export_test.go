@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -41,9 +42,13 @@ func (n network) list(keys ...string) {
 
 // The exporting node is away for one listing, and restarted after three more. Of those one is allowed, and one cleared.
 func TestAnExportServesRbldnsdAndRspamd(t *testing.T) {
+	withEitherWindow(t, 8, testExport)
+}
+
+func testExport(t *testing.T, h trace.Header) {
 	t.Parallel()
 	const own = peers - 1
-	n, dir, digests := startWithPortsAnd(t, lapsing(8)), openDir(t), map[string]string{}
+	n, dir, digests := startWithPortsAnd(t, h), openDir(t), map[string]string{}
 	for _, word := range []string{"missed", "lapsed", "allowed", "cleared", "listed"} {
 		digests[word] = pyzorDigest(t, bulkMail(word))
 	}
@@ -78,7 +83,7 @@ func TestAnExportServesRbldnsdAndRspamd(t *testing.T) {
 	}
 	server := freeAddress(t)
 	startDaemon(t, "rbldnsd", "-n", "-u", "nobody", "-b", strings.Replace(server, ":", "/", 1), home.DefaultZone+":dnset:"+dir+"/rbldnsd")
-	for name, want := range map[string]string{"test": "127.0.0.2", long[1:] + ".5": "127.0.0.2", digests["lapsed"]: "127.0.0.3", digests["allowed"]: "NXDOMAIN"} {
+	for name, want := range map[string]string{"test": "127.0.0.2", long[1:] + ".5": "127.0.0.2", digests["lapsed"]: "127.0.0.3", digests["allowed"]: "NXDOMAIN", "invalid": "SOA"} {
 		awaitDig(t, server, want, name, "A")
 	}
 	for _, module := range []string{"multimap", "rbl"} {

@@ -17,6 +17,7 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/cluster/clustertest"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/mail/allow"
+	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -40,8 +41,11 @@ func start(t testing.TB, schemes ...string) network {
 	return startWith(t, cluster.Options{Header: header(schemes...)})
 }
 
+// header has the window that `tallyfold init` gives.
 func header(schemes ...string) trace.Header {
-	return trace.Header{Nodes: peers, Epoch: epochSeconds, Window: 3600, Epochs: 1, Popular: 5.0 / peers, Rare: 2.0 / peers, Schemes: schemes}
+	h := trace.Header{Nodes: peers, Epoch: epochSeconds, Epochs: 1, Popular: 5.0 / peers, Rare: 2.0 / peers, Schemes: schemes}
+	h.Window = h.Sizes().LongestWindow(peers).Seconds()
+	return h
 }
 
 // lapsing is for a test that sends copies until one is only remembered. Within a window, each would have the message listed again.
@@ -51,8 +55,21 @@ func lapsing(epoch float64) trace.Header {
 	return h
 }
 
+// withEitherWindow runs a test in which listings lapse: with no window, and with that of `tallyfold init`.
+func withEitherWindow(t *testing.T, epoch float64, test func(*testing.T, trace.Header)) {
+	t.Parallel()
+	usual := header("claim")
+	usual.Epoch = epoch
+	for name, h := range map[string]trace.Header{"one epoch": lapsing(epoch), "the default": usual} {
+		t.Run(name, func(t *testing.T) { test(t, h) })
+	}
+}
+
 func startWith(t testing.TB, o cluster.Options) network {
 	t.Helper()
+	if o.Distrusts = genesis.Anyone; slices.Contains(o.Header.Schemes, "stamp") { // The lab has one source, as after `init --trust one-source`.
+		o.Distrusts = genesis.AnyClaims
+	}
 	o.Bin, o.Partitions = clustertest.Bin(t), cluster.None
 	c, err := cluster.Start(t.Context(), o)
 	must(t, err)

@@ -11,14 +11,19 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/watch"
 )
 
 // In each round a relay takes 600 messages, whose keys are very unequally common. While it suffers a fault, the even keys are listed.
 func TestWatchMissesNoCopyAndNamesNoOtherWhileItsNodeFails(t *testing.T) {
+	withEitherWindow(t, 8, testWatchUnderFaults)
+}
+
+func testWatchUnderFaults(t *testing.T, h trace.Header) {
 	t.Parallel()
 	const own = peers - 1
-	n, due := startWithPortsAnd(t, lapsing(8)), map[string]string{}
+	n, due := startWithPortsAnd(t, h), map[string]string{}
 	watcher := startDaemon(t, "tallyfold", "watch", "--json", "--dir", n.nodeDir(own))
 	nothing := func(int) error { return nil }
 	for round, fault := range []struct{ begin, end func(int) error }{{nothing, nothing}, {n.Kill, n.Restart}, {n.Pause, n.Resume}, {n.Kill, n.Restart}} {

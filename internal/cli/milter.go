@@ -143,6 +143,7 @@ func (o milterOptions) run(ctx context.Context, log *slog.Logger) error {
 	log.Info("started", "listen", mailServers.Addr().String(), "scan", o.scanPort,
 		"action", o.config.Action, "claim_action", o.config.ClaimAction, "stamps", o.source != "")
 	defer log.Info("stopped")
+	defer scanner.Finish(log)
 	return serving.Wait()
 }
 

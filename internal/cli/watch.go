@@ -34,7 +34,8 @@ While the node is down or stale it waits, and then catches up.`,
 		if err != nil {
 			return err
 		}
-		if _, err := node.Status(cmd.Context()); err != nil && !unavailable(err) {
+		// An address that was typed may be wrong. The node of a folder is only down.
+		if _, err := node.Status(cmd.Context()); err != nil && !unavailable(err) && cmd.Flags().Changed("api") {
 			return advise(err, a.api.address)
 		}
 		out := bufio.NewWriter(cmd.OutOrStdout())

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/inlet"
 	"tallyfold.org/tallyfold/internal/node/remember"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -93,6 +94,15 @@ func (l *List) readNames(ctx context.Context, node *client.Client) error {
 		}
 		return found
 	}
+	// A listing that was fetched has no name, though it may be popular again. No port flags empty mail.
+	empty := hex.EncodeToString(inlet.EmptyMail.Fingerprint())
+	l.Popular = sortedSet(append(l.Popular, empty))
+	for _, fingerprint := range l.Popular {
+		for _, scheme := range []evidence.Scheme{evidence.Stamp, evidence.Claim} {
+			item, _ := parse(scheme.String() + ":" + fingerprint)
+			noted(item)
+		}
+	}
 	for from, more := uint64(0), true; more; more = from != 0 {
 		page, err := node.RememberedNames(ctx, from)
 		if from = page.Next; err != nil {
@@ -115,6 +125,7 @@ func (l *List) readNames(ctx context.Context, node *client.Client) error {
 			unnamed = append(unnamed, hash)
 		}
 	}
+	l.Popular = slices.DeleteFunc(l.Popular, func(key string) bool { return key == empty })
 	l.Remembered, l.Unnamed = sortedSet(l.Remembered), unnamed
 	return nil
 }

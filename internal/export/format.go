@@ -17,7 +17,7 @@ type Format struct {
 
 // Formats has them by name. Both have the entry "test", which is always listed.
 var Formats = map[string]Format{
-	"rbldnsd":    {head: "$TTL 60\n", popular: " :2:popular\n", remembered: " :3:remembered\n", labelDigits: 63},
+	"rbldnsd":    {head: "$TTL 60\n$SOA 60 localhost. hostmaster.localhost. 0 60 60 3600 60\n", popular: " :2:popular\n", remembered: " :3:remembered\n", labelDigits: 63},
 	"rspamd-map": {popular: " TALLYFOLD_BULK\n", remembered: " TALLYFOLD_BULK_REMEMBERED\n"},
 }
 

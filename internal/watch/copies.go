@@ -11,6 +11,11 @@ import (
 
 // complete gives events their date and their copies.
 func (w *Watcher) complete(ctx context.Context, events []Event, epoch uint64) error {
+	type naming struct {
+		*Event
+		client.Delivery
+	}
+	named := map[naming]bool{}
 	byKey := map[string][]*Event{}
 	for i := range events {
 		e := &events[i]
@@ -28,7 +33,8 @@ func (w *Watcher) complete(ctx context.Context, events []Event, epoch uint64) er
 			for _, key := range slices.Compact(slices.Sorted(slices.Values(append([]string{c.ScoredBy}, c.Keys...)))) {
 				_, asked := slices.BinarySearch(keys, key)
 				for _, e := range byKey[key] {
-					if asked && e.concerns(c) {
+					if asked && e.concerns(c) && !named[naming{e, c.Delivery}] {
+						named[naming{e, c.Delivery}] = c.QueueID != "" // The milter may have sent it twice.
 						e.Copies = append(e.Copies, c)
 					}
 				}
@@ -42,6 +48,7 @@ func (e *Event) concerns(c client.Copy) bool {
 	if e.Kind != Listed {
 		return e.Kind == Cleared && c.ScoredBy == e.Fingerprint
 	}
-	alreadySaid := c.ScoredBy == e.Fingerprint && (c.Status != client.Reported || e.Status == client.Reported)
-	return slices.Contains(c.Keys, e.Fingerprint) && !alreadySaid
+	weakly := c.Status == client.Reported || c.Status == client.Related
+	alreadySaid := c.ScoredBy == e.Fingerprint && (!weakly || e.Status == client.Reported)
+	return slices.Contains(c.Keys, e.Fingerprint) && !alreadySaid && !c.Exempt
 }

@@ -13,7 +13,9 @@ import (
 type gap struct {
 	since time.Time
 	// open has, by scheme, the keys of which the node has yet to say whether they were listed.
-	open    map[string][]string
+	open map[string][]string
+	// missed has those of unjudged copies, which are told however old their listings are.
+	missed  map[string]bool
 	nextTry time.Time
 }
 
@@ -27,19 +29,26 @@ func (w *Watcher) openGap(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(w.gap.open) == 0 { // A listing is dated by the start of the epoch of its count, and lasts for some more.
+	if len(w.gap.open) == 0 || w.gap.since.IsZero() { // A listing is dated by the start of the epoch of its count, and lasts for some more.
 		w.gap.since = w.Since.Add(-time.Duration((1 + rules.Retain) * status.EpochSeconds * float64(time.Second)))
 	}
 	var keys []string
 	for _, c := range copies {
 		keys = append(keys, c.Keys...)
 	}
-	slices.Sort(keys)
-	keys, w.gap.open = slices.Compact(keys), map[string][]string{}
-	for _, scheme := range status.Schemes {
-		w.gap.open[scheme] = keys
-	}
+	w.gap.add(status.Schemes, keys)
 	return nil
+}
+
+func (g *gap) add(schemes, keys []string) {
+	open := map[string][]string{}
+	for _, scheme := range schemes {
+		if all := slices.Concat(g.open[scheme], keys); len(all) > 0 {
+			slices.Sort(all)
+			open[scheme] = slices.Compact(all)
+		}
+	}
+	g.open = open
 }
 
 // settle returns the listings that the node remembers, and what is left while it fetches others. That can take days, so it is asked a tenth of the time.
@@ -48,16 +57,20 @@ func (g gap) settle(ctx context.Context, node *client.Client) (events []Event, l
 	if began.Before(g.nextTry) {
 		return nil, g, nil
 	}
-	left = gap{since: g.since, open: map[string][]string{}}
+	left = gap{since: g.since, open: map[string][]string{}, missed: map[string]bool{}}
 	for scheme, keys := range g.open {
 		found, err := node.AllLookups(ctx, keys, scheme)
 		if err != nil {
 			return nil, g, err
 		}
 		for _, v := range found.Results {
-			if m := v.Remembered; v.Status == client.Stale || v.MemoryUnread {
-				left.open[scheme] = append(left.open[scheme], v.Fingerprint)
-			} else if m != nil && !m.Reported && !v.Cleared && v.Status != client.Popular && float64(m.AgeSeconds) <= time.Since(g.since).Seconds() {
+			switch m, missed := v.Remembered, g.missed[v.Fingerprint]; {
+			case v.Status == client.Stale || v.MemoryUnread:
+				left.open[scheme], left.missed[v.Fingerprint] = append(left.open[scheme], v.Fingerprint), missed
+			case v.Cleared || v.Status == client.Popular && !missed:
+			case v.Status == client.Popular:
+				events = append(events, Event{Kind: Listed, Fingerprint: v.Fingerprint, Scheme: scheme, Status: v.Status, Count: v.Count})
+			case m != nil && !m.Reported && (missed || float64(m.AgeSeconds) <= time.Since(g.since).Seconds()):
 				events = append(events, Event{Kind: Listed, Fingerprint: v.Fingerprint, Scheme: scheme, Status: client.Remembered})
 			}
 		}

@@ -36,7 +36,7 @@ func (k *keeper) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	json.NewEncoder(w).Encode(map[string]any{
 		"/v1/changes": changes, "/v1/popular": page, "/v1/clearings": clearings, "/v1/mail/copies": client.Copies{Copies: k.copies},
 		"/v1/lookups": client.Results{Results: []client.Result{{Verdict: verdict}}},
-		"/v1/status":  client.Status{Schemes: []string{"claim"}, EpochSeconds: 60},
+		"/v1/status":  client.Status{Schemes: []string{"claim"}, EpochSeconds: 60, Counters: map[string]uint64{"mail_unavailable": uint64(len(k.copies))}},
 	}[r.URL.Path])
 }
 
@@ -75,7 +75,13 @@ func TestNoCopyThatWentUnmarkedIsPassedOver(t *testing.T) {
 		"it is listed while it is cleared": {[]func(*keeper){
 			func(k *keeper) { k.deliver(time.Hour); k.cleared = true }, listing, func(k *keeper) { k.cleared = false },
 		}, "popular"},
-		"an old one is not told twice": {[]func(*keeper){func(k *keeper) { k.deliver(time.Hour) }, listing, cut, heal}, "popular"},
+		"its listing lapsed long ago": {[]func(*keeper){func(k *keeper) { k.memory = &client.Memory{AgeSeconds: 86400} }, mailInACut, heal}, "remembered"},
+		"it is allowed since":         {[]func(*keeper){func(k *keeper) { k.deliver(time.Hour); k.copies[0].Exempt = true }, listing}, ""},
+		"a few reports made it related": {[]func(*keeper){func(k *keeper) {
+			k.copies = []client.Copy{{Status: client.Related, Keys: []string{"aa"}, ScoredBy: "aa"}}
+		}, listing}, "popular"},
+		"the milter sends it after its listing is told": {[]func(*keeper){listing, func(k *keeper) { k.deliver(0) }}, "popular"},
+		"an old one is not told twice":                  {[]func(*keeper){func(k *keeper) { k.deliver(time.Hour) }, listing, cut, heal}, "popular"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			k := &keeper{Standing: client.Standing{Epoch: 1}}
@@ -102,5 +108,20 @@ func TestNoCopyThatWentUnmarkedIsPassedOver(t *testing.T) {
 				t.Errorf("it tells of the copy as %q, want %q", got, story.want)
 			}
 		})
+	}
+}
+
+func TestAWatcherThatStartsInAnOutageCatchesUp(t *testing.T) {
+	k := &keeper{Standing: client.Standing{Epoch: 1, Stale: true}}
+	k.deliver(time.Hour)
+	server := httptest.NewServer(k)
+	defer server.Close()
+	w := Watcher{Node: client.New(server.URL, nil)}
+	if _, err := w.poll(t.Context()); err == nil {
+		t.Fatal("it believed a stale node")
+	}
+	k.Standing, k.memory = client.Standing{Epoch: 9}, &client.Memory{}
+	if events, err := w.poll(t.Context()); len(events) != 1 || len(events[0].Copies) != 1 {
+		t.Errorf("it tells %v (%v)", events, err)
 	}
 }

@@ -5,12 +5,15 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/samber/lo"
 
 	"tallyfold.org/tallyfold/client"
 )
@@ -50,11 +53,14 @@ type Watcher struct {
 	Trouble func(error)
 
 	// All this is as of what has been told.
-	listed  map[item]string
-	cleared map[string]bool
-	cursor  string
-	epoch   uint64
-	gap     gap
+	listed   map[item]string
+	cleared  map[string]bool
+	cursor   string
+	epoch    uint64
+	gap      gap
+	unjudged unjudged
+	// began is the first Since, or else when the watcher first asked.
+	began time.Time
 }
 
 type item struct{ scheme, fingerprint string }
@@ -86,7 +92,12 @@ func (w *Watcher) Run(ctx context.Context) error {
 // poll changes nothing if it fails, but that the next reads the whole list: a node that is stale marks no copy of it.
 func (w *Watcher) poll(ctx context.Context) (events []Event, err error) {
 	began, cursor := time.Now(), w.cursor
-	w.cursor = ""
+	w.cursor, w.began = "", cmp.Or(w.began, w.Since, began)
+	defer func() {
+		if err != nil && w.Since.IsZero() { // It has started in an outage.
+			w.Since = began
+		}
+	}()
 	changes, err := w.changes(ctx, cursor)
 	if err != nil {
 		return nil, err
@@ -113,12 +124,18 @@ func (w *Watcher) poll(ctx context.Context) (events []Event, err error) {
 			return nil, err
 		}
 	}
+	if !w.NoCopies {
+		if err := w.findUnjudged(ctx, changes.Reset); err != nil {
+			return nil, err
+		}
+	}
 	lapsed, left, err := w.gap.settle(ctx, w.Node)
 	if err != nil {
 		return nil, err
 	}
 	uncleared := missingFrom(cleared, w.cleared, Uncleared)
 	events = slices.Concat(uncleared, lapsed, events, missingFrom(w.cleared, cleared, Cleared))
+	events = lo.UniqBy(events, func(e Event) [4]string { return [4]string{e.Kind, e.Scheme, e.Fingerprint, e.Status} })
 	if err := w.complete(ctx, events, changes.Epoch); err != nil {
 		return nil, err
 	}
@@ -145,7 +162,7 @@ func (w *Watcher) hasTold(it item, status string) bool {
 // isRepeat says whether a listing has been told, and no copy has gone unmarked since the last poll.
 func (w *Watcher) isRepeat(e Event) bool {
 	isNew := func(c client.Copy) bool { return !c.At.Before(w.Since.Truncate(time.Second)) }
-	return e.Kind == Listed && w.hasTold(item{e.Scheme, e.Fingerprint}, e.Status) && !slices.ContainsFunc(e.Copies, isNew)
+	return e.Kind == Listed && !(w.gap.missed[e.Fingerprint] && len(e.Copies) > 0) && w.hasTold(item{e.Scheme, e.Fingerprint}, e.Status) && !slices.ContainsFunc(e.Copies, isNew)
 }
 
 // changes returns the whole list after a reset.

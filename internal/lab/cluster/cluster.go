@@ -47,6 +47,8 @@ type Options struct {
 	HostLiars bool
 	// Vacancies is how many places are kept for nodes that Join, as far as there is room.
 	Vacancies int
+	// Distrusts are the parties whose word alone makes no item popular. `tallyfold init` names all, and the lab none.
+	Distrusts genesis.Trust
 	// Configure, if set, adds to each node's settings.
 	Configure func(*home.Config)
 	// Env adds to each node's environment, and overrides what the lab would choose.

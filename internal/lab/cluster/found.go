@@ -22,7 +22,9 @@ const folderWriters = 32
 func (c *Cluster) found(o Options) error {
 	h := o.Header
 	random := rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "tallylab keys %d", h.Seed)))
-	w, err := founding.New(random, h.Genesis(o.Start), h.Sizes(), h.Nodes, c.Address)
+	g := h.Genesis(o.Start)
+	g.TrustOnly(g.Trusted() &^ o.Distrusts)
+	w, err := founding.New(random, g, h.Sizes(), h.Nodes, c.Address)
 	if err != nil {
 		return err
 	}

@@ -271,3 +271,18 @@ func TestAnEntryThatCannotMatchCostsNoOther(t *testing.T) {
 		}
 	})
 }
+
+func TestATypoBringsBackNoEntryThatWasRemovedInPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, write := followed(t)
+		const kept = "signer club.example\n"
+		write("signer spam.example\n" + kept)
+		time.Sleep(time.Hour)
+		write(kept)
+		time.Sleep(10 * time.Second)
+		write(kept + "typo\n")
+		if time.Sleep(checkEvery); f.List().Len() != 1 {
+			t.Errorf("it has %d entries", f.List().Len())
+		}
+	})
+}

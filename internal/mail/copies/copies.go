@@ -19,9 +19,11 @@ import (
 const (
 	maxAge = 7 * 24 * time.Hour
 	// budgetBytes holds about 250,000 messages.
-	budgetBytes = 64 << 20
+	budgetBytes = 128 << 20
 	// A page ends with the part in which it reaches pageCopies.
 	pageCopies = 2000
+	// unjudged is among the keys of such a copy's line.
+	unjudged = "unjudged"
 )
 
 // Log is safe for concurrent use. Each line of its spool has a copy's keys, a tab, and the copy in JSON.
@@ -53,6 +55,9 @@ func (l *Log) Begin() (add func(client.Copy)) {
 		if c.ScoredBy != "" && !slices.Contains(keys, c.ScoredBy) {
 			keys = append(slices.Clip(keys), c.ScoredBy)
 		}
+		if len(keys) > 0 && c.Unjudged() {
+			keys = append(slices.Clip(keys), unjudged)
+		}
 		if len(keys) > 0 && c.Delivery != (client.Delivery{}) {
 			text, _ := json.Marshal(c) // Strings and a time of today always encode.
 			l.Append(append([]byte(strings.Join(keys, " ")+"\t"), text...))
@@ -73,6 +78,9 @@ func (l *Log) Find(q client.CopyQuery) (page client.Copies, err error) {
 		return page, err
 	}
 	maps.DeleteFunc(l.indexes, func(p spool.Part, _ []uint32) bool { return p.Number >= q.From && !slices.Contains(parts, p) })
+	if q.Unjudged {
+		q.Fingerprints = []string{unjudged}
+	}
 	wanted, hashes := map[string]bool{}, []uint32{}
 	for _, key := range q.Fingerprints {
 		wanted[key], hashes = true, append(hashes, crc32.ChecksumIEEE([]byte(key)))

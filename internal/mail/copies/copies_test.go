@@ -77,3 +77,16 @@ func BenchmarkFind(b *testing.B) {
 		}
 	}
 }
+
+func TestAQuarterOfAMillionUsualMessagesFit(t *testing.T) {
+	l := New(t.TempDir())
+	id := client.Delivery{Server: "mx.relay5.example", QueueID: "4C1F62A0B31", MessageID: "<20270109070000.0123456789AB@mail.sender.example>"}
+	l.Begin()(client.Copy{Delivery: id, Status: client.Stale, Keys: []string{key(1), key(2), key(3)}})
+	if size := len(rulestest.Must(l.Read(rulestest.Must(l.Parts(0))[0]))); 250_000*size > budgetBytes {
+		t.Errorf("one takes %d bytes", size)
+	}
+	receive(l, 0, 3, 3)
+	if found := rulestest.Must(l.Find(client.CopyQuery{Unjudged: true})); len(found.Copies) != 1 {
+		t.Errorf("these are unjudged: %v", found.Copies)
+	}
+}

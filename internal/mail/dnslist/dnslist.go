@@ -148,10 +148,12 @@ func (s *Server) judge(subject subject) inlet.Verdict {
 	if subject.item == "" || subject.item == inlet.EmptyMail {
 		return s.inlet.Standing()
 	}
-	if subject.seen {
-		s.inlet.Sight(subject.item) // If there is no room for it, the list is still as good as ever.
+	dropped := subject.seen && !s.inlet.Sight(subject.item)
+	v := s.inlet.Look(subject.item)
+	if dropped && v.Count == 0 && !v.Remembered { // A hit is still given, or a flood would keep listed spam from being scored.
+		v.Stale = inlet.ErrFull.Error()
 	}
-	return s.inlet.Look(subject.item)
+	return v
 }
 
 func address(v inlet.Verdict) [4]byte {

@@ -167,3 +167,13 @@ func FuzzAnswer(f *testing.F) {
 		}
 	})
 }
+
+func TestAMissWhoseSightingFindsNoRoomIsRefused(t *testing.T) {
+	s, d := newServer(t, "claim")
+	d.Full = true
+	for name, want := range map[string]string{stamped: "ServerFailure", cut(claimed): "Success 127.0.0.2"} {
+		if got := resolve(t, s, name+".seen.bulk.example.", dns.TypeA); got != want {
+			t.Errorf("%s: %s, want %s", name, got, want)
+		}
+	}
+}

@@ -304,3 +304,17 @@ func TestASightingThatWaitedInTheSocketIsClaimedInTheEpochInWhichItCame(t *testi
 		time.Sleep(savePatience)
 	})
 }
+
+// forgetful remembers nothing.
+type forgetful struct{ *fakeNode }
+
+func (forgetful) Search(evidence.Item, time.Time) (age time.Duration, ok, whole bool) {
+	return 0, false, true
+}
+
+func TestAnItemIsAllowedThoughItIsNotListed(t *testing.T) {
+	in, n := newInlet()
+	if in.past = (forgetful{n}); !in.Look(item(2)).Allowed {
+		t.Error("it is not")
+	}
+}

@@ -1,11 +1,13 @@
 package judge
 
 import (
+	"encoding/hex"
 	"strings"
 	"testing"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 )
 
 // clearingNetwork lists every trait, and has cleared some one-letter keys.
@@ -37,5 +39,22 @@ func TestAClearedMessageScoresByNoKeyAndIsStillReported(t *testing.T) {
 		if err != nil || f.Status != tc.want || (f.Score == 0) != (tc.want == client.Cleared) || len(n.reported) != 2 {
 			t.Errorf("%s: got %+v, having reported %v (%v)", name, f, n.reported, err)
 		}
+	}
+}
+
+func TestACopyIsExemptOnceItsMessageIsClearedOrAllowed(t *testing.T) {
+	words, whole := strings.Repeat("a", 40), strings.Repeat("b", 40)
+	raw, _ := hex.DecodeString(words)
+	j, c := newJudge(t), client.Copy{Keys: []string{words, whole}}
+	exempt := func(cleared string) bool {
+		return j.Exempt(c, func(key []byte) bool { return strings.Contains(cleared, hex.EncodeToString(key)) })
+	}
+	for cleared, want := range map[string]bool{"": false, words: true, whole: true, words + hex.EncodeToString(fingerprint.NarrowKey(raw)): false} {
+		if exempt(cleared) != want {
+			t.Errorf("with %q cleared, want %v", cleared, want)
+		}
+	}
+	if err := j.Allowed.Add("fingerprint " + words); err != nil || !exempt("") {
+		t.Errorf("it is allowed, and not exempt (%v)", err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 )
 
 // copyOf returns what is kept of a message that was judged. One that no listing could mark has no keys.
@@ -20,4 +21,23 @@ func copyOf(m client.Message, marks [][]byte, f client.Finding, now time.Time) c
 		}
 	}
 	return c
+}
+
+// asDelivered returns what a message's header said, unless the allow list has it.
+func asDelivered(m client.Message, f client.Finding) client.Finding {
+	if m.Unanswered && f.Status != client.Allowed {
+		return client.Finding{Status: client.Unavailable}
+	}
+	return f
+}
+
+// Exempt says of a copy what [find] and the allow list's fingerprints would now say of its message. Its first key is its copy key.
+func (j *Judge) Exempt(c client.Copy, cleared func(key []byte) bool) bool {
+	for i, text := range c.Keys {
+		key, _ := hex.DecodeString(text) // copyOf wrote it.
+		if j.Allowed.List().Fingerprint(key) || cleared(key) && (i > 0 || !cleared(fingerprint.NarrowKey(key))) {
+			return true
+		}
+	}
+	return false
 }

@@ -63,7 +63,7 @@ func (j *Judge) Judge(n Network, m client.Message, now time.Time) (f client.Find
 		stamps, claims := Observations(n.Schemes(), plan.Report)
 		unreported = errors.Join(append(n.Observe(stamps), n.Observe(claims)...)...)
 		add := j.Copies.Begin()
-		defer func() { add(copyOf(m, slices.Concat(plan.Marks, spam.Marks), f, now)) }()
+		defer func() { add(copyOf(m, slices.Concat(plan.Marks, spam.Marks, spam.outline), asDelivered(m, f), now)) }()
 		n.Read(func() { f = find(n, plan, spam, m.Named) })
 		if plan.Trusted && f.Score == 0 && f.Status != client.Stale {
 			j.Stock.Learn(m.Traits, now)
@@ -76,7 +76,7 @@ func (j *Judge) Judge(n Network, m client.Message, now time.Time) (f client.Find
 	if kind, ok := j.Allowed.List().Match(m); ok && f.Status != client.Known {
 		f = client.Finding{Status: client.Allowed, Reason: kind, Scheme: f.Scheme, Fingerprint: f.Fingerprint}
 	}
-	j.record.add(m, f, now)
+	j.record.add(m, asDelivered(m, f), now)
 	return f, unreported
 }
 

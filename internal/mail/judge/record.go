@@ -104,6 +104,7 @@ func (j *Judge) Counters() map[string]uint64 {
 		"mail_spam_reports": r.spamReports,
 		"mail_known":        r.byStatus[client.Known],
 		"mail_stale":        r.byStatus[client.Stale],
+		"mail_unavailable":  r.byStatus[client.Unavailable],
 		"mail_uncounted":    r.byStatus[client.Uncounted],
 	}
 }

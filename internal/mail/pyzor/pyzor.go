@@ -105,7 +105,7 @@ func (s *Server) perform(r *request) response {
 	case s.NoClaims():
 		return response{code: 403, diag: "This network does not accept claims"}
 	case op == "check":
-		return s.check(r.digests[0])
+		return s.check(r.digests[0], r.thread)
 	case op == "info":
 		return s.info(r.digests[0])
 	default:
@@ -113,16 +113,29 @@ func (s *Server) perform(r *request) response {
 	}
 }
 
-// check answers even if there is no room for the sighting: the list is as good as ever.
-func (s *Server) check(item evidence.Item) response {
-	if item != inlet.EmptyMail {
+// check answers a miss once its sighting is on disk, and refuses if that fails. A hit is given at once, whatever becomes
+// of the sighting, or a flood would keep listed spam from being scored. A stale node has refused already.
+func (s *Server) check(item evidence.Item, thread uint16) response {
+	look := func() response {
+		r := s.info(item)
+		if r.count > 0 {
+			r.count = min(max(r.count, leastHit), mostHit)
+		}
+		return r
+	}
+	switch r := look(); {
+	case item == inlet.EmptyMail:
+		return r
+	case r.code != 200 || r.count > 0:
 		s.inlet.Sight(item)
+		return r
 	}
-	r := s.info(item)
-	if r.count > 0 {
-		r.count = min(max(r.count, leastHit), mostHit)
-	}
-	return r
+	return s.save([]evidence.Item{item}, thread, func(saved response) response {
+		if saved.code == 200 || saved.code == 403 { // A follower has nothing to keep.
+			return look() // The wait may have outlasted the first answer.
+		}
+		return saved
+	})
 }
 
 // info is no sighting, and gives the count as it is listed.
@@ -146,7 +159,12 @@ func (s *Server) info(item evidence.Item) response {
 // report is answered later, since its OK says that the digests are on disk.
 func (s *Server) report(r *request) response {
 	items := slices.DeleteFunc(r.digests, func(item evidence.Item) bool { return item == inlet.EmptyMail })
-	answer, thread := s.later(), r.thread
+	return s.save(items, r.thread, func(saved response) response { return saved })
+}
+
+// save answers with what told makes of the outcome.
+func (s *Server) save(items []evidence.Item, thread uint16, told func(saved response) response) response {
+	answer := s.later()
 	err := s.inlet.Save(items, func(err error) {
 		saved := ok()
 		if errors.Is(err, inlet.ErrNotMember) {
@@ -154,10 +172,10 @@ func (s *Server) report(r *request) response {
 		} else if err != nil {
 			saved = response{code: 503, diag: "Not saved, try again shortly"}
 		}
-		answer(saved.appendTo(nil, thread))
+		answer(told(saved).appendTo(nil, thread))
 	})
 	if err != nil {
-		return response{code: 429, diag: "Overloaded, try again shortly"}
+		return told(response{code: 429, diag: "Overloaded, try again shortly"})
 	}
 	return response{}
 }

@@ -11,11 +11,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"hash/crc32"
 	"log/slog"
-	"net/http"
 	"runtime/debug"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -23,10 +20,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/mail/dkim"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // maxParsers bounds the memory that parsing takes: tens of MiB for a hostile message.
@@ -34,16 +30,6 @@ const maxParsers = 4
 
 // describeEvery is less than an epoch, for which a node has its new id before its mail counts.
 const describeEvery = time.Second
-
-const (
-	// maxLate messages of a gateway wait for its node to give its id or have room, for up to latePatience: a stamp's life, with the default epochs.
-	maxLate      = 4096
-	latePatience = 10 * time.Minute
-	lateAtOnce   = 8
-	// They use what live mail leaves of so many sightings. The rest of what a node takes is for its other clients.
-	latePerSecond = params.MailPerSecond * 4 / 5
-	lateBurst     = params.MailBurst * 2 / 3
-)
 
 // Node is what a scanner uses of a [client.Client].
 type Node interface {
@@ -72,7 +58,7 @@ type Scanner struct {
 	// node has the id to which stamps are made out. It is forgotten whenever the
 	// node fails or refuses a key, as another may have taken its place.
 	node atomic.Pointer[description]
-	// late has a token for each message that waits for that id, and lateTurns for each that is asking.
+	// late has a token for each message that waits for the node, and lateTurns for each that is asking.
 	late, lateTurns chan struct{}
 	latePace        *rate.Limiter
 	// lately has hashes of recent live messages' keys. A repeat takes nothing of the node's rate.
@@ -169,110 +155,34 @@ func (s *Scanner) parse(raw []byte) (header, fingerprint.Sketch) {
 func (s *Scanner) ask(log *slog.Logger, m client.Message, at time.Time) (client.Judgement, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), s.config.Timeout)
 	defer cancel()
-	if s.config.Gateway == nil {
-		return s.judge(ctx, m, at)
-	}
-	began := time.Now()
-	node, err := s.describeNode(ctx)
-	slow := time.Since(began) > s.config.Timeout/2
+	var node *client.Status
 	var judgement client.Judgement
+	var err error
+	if s.config.Gateway != nil {
+		node, err = s.describeNode(ctx)
+	} else {
+		node = &client.Status{Schemes: []string{evidence.Claim.String()}}
+	}
 	if err == nil {
-		judgement, err = s.judge(ctx, s.config.Gateway.stamped(m, node.Peer, at), at)
+		judgement, err = s.judge(ctx, m, node, at)
 	}
 	counted := err == nil && judgement.Status != client.Known || unavailable(err) && node != nil
 	if counted && !s.repeats(m) && s.latePace.Tokens() > -lateBurst {
 		s.latePace.ReserveN(time.Now(), sightings(m, node))
 	}
-	// Once sent, a slow one would have waited in the node's socket. Another gateway's waiting mail may have taken the node's rate.
-	if err != nil && slow || overloaded(judgement, err) {
-		select {
-		case s.late <- struct{}{}:
-			go s.reportLate(log, m, at)
-		default:
-			log.Warn("too many messages are waiting for the node; this one may never be reported", "waiting", maxLate)
-		}
+	if _, refused := errors.AsType[*client.Error](err); err != nil && !refused || overloaded(judgement, err) {
+		m.Unanswered = err != nil
+		s.keep(log, m, at)
 	}
 	return judgement, err
 }
 
-func (s *Scanner) judge(ctx context.Context, m client.Message, at time.Time) (client.Judgement, error) {
+func (s *Scanner) judge(ctx context.Context, m client.Message, node *client.Status, at time.Time) (client.Judgement, error) {
+	if g := s.config.Gateway; g != nil {
+		m = g.stamped(m, node.Peer, at)
+	}
 	m.AskedMS, m.WaitedMS = at.UnixMilli(), uint32(time.Since(at).Milliseconds())
 	return s.config.Node.Judge(ctx, m)
-}
-
-// reportLate sends a message that has had its result, until the node has taken it. It keeps its date.
-func (s *Scanner) reportLate(log *slog.Logger, m client.Message, at time.Time) {
-	s.lateTurns <- struct{}{}
-	defer func() { _, _ = <-s.lateTurns, <-s.late }()
-	ctx, cancel := context.WithDeadline(context.Background(), at.Add(latePatience))
-	defer cancel()
-	again, err := s.tryLate(ctx, m, at)
-	for again && ctx.Err() == nil {
-		time.Sleep(describeEvery) // It keeps its turn, so that all wait while the node is over its rate.
-		again, err = s.tryLate(ctx, m, at)
-	}
-	if err != nil {
-		log.Warn("the node did not report a key of a message that had waited for it", "error", err)
-	}
-}
-
-// tryLate says again if the node did not answer, or was over its rate.
-func (s *Scanner) tryLate(ctx context.Context, m client.Message, at time.Time) (again bool, err error) {
-	node, err := s.describeNode(ctx)
-	if err != nil {
-		return true, err
-	}
-	if err := s.latePace.WaitN(ctx, sightings(m, node)); err != nil {
-		return false, err
-	}
-	judgement, err := s.judge(ctx, s.config.Gateway.stamped(m, node.Peer, at), at)
-	refusal, answered := errors.AsType[*client.Error](err)
-	switch again = overloaded(judgement, err); {
-	case answered && strings.Contains(refusal.Message, client.TakenWithoutEpoch):
-		return false, nil
-	case judgement.Unreported != "":
-		return again, errors.New(judgement.Unreported)
-	}
-	return again || err != nil && !answered, err
-}
-
-// unavailable is how a node with no epoch answers, though it takes mail as ever.
-func unavailable(err error) bool {
-	refusal, answered := errors.AsType[*client.Error](err)
-	return answered && refusal.Code == http.StatusServiceUnavailable
-}
-
-// overloaded says whether a key was refused for the node's rate. One with no epoch says so only in words.
-func overloaded(judgement client.Judgement, err error) bool {
-	if refusal, answered := errors.AsType[*client.Error](err); answered {
-		return refusal.Code == http.StatusTooManyRequests || strings.Contains(refusal.Message, peer.ErrOverloaded.Error())
-	}
-	return strings.Contains(judgement.Unreported, peer.ErrOverloaded.Error())
-}
-
-// sightings returns the most that a gateway's message is to a node: one of each key under each scheme.
-func sightings(m client.Message, node *client.Status) int {
-	keys := max(len(m.Keys), len(m.FamiliarKeys))
-	for _, t := range m.Traits {
-		if t.Report && !m.Reply {
-			keys++
-		}
-	}
-	return min(2, cmp.Or(len(node.Schemes), 2)) * keys
-}
-
-// repeats notes a live message, and says whether one with the very same keys has just been sent.
-func (s *Scanner) repeats(m client.Message) bool {
-	var hash uint32
-	for _, key := range m.Keys {
-		hash = crc32.Update(hash, crc32.IEEETable, key.Fingerprint)
-	}
-	for _, t := range m.Traits {
-		if t.Report {
-			hash = crc32.Update(hash, crc32.IEEETable, fingerprint.ScopeOf(m).Reported(t))
-		}
-	}
-	return s.lately[hash%uint32(len(s.lately))].Swap(hash) == hash
 }
 
 // describeNode asks again from time to time, since a follower becomes a member without refusing anything.

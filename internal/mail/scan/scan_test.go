@@ -176,6 +176,7 @@ func TestSlownessIsBounded(t *testing.T) {
 			if got.Status != tc.status || time.Since(began) != tc.took {
 				t.Errorf("%s: %v after %v; want %+v", name, got, time.Since(began), tc)
 			}
+			time.Sleep(latePatience + time.Minute)
 		})
 	}
 }

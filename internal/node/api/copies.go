@@ -39,6 +39,9 @@ func (s *server) copies(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, refuse(http.StatusInsufficientStorage, "%v", err)
 	}
+	for i, c := range page.Copies {
+		page.Copies[i].Exempt = s.local.Mail.Exempt(c, s.local.Clearings.Cleared)
+	}
 	page.Standing = s.standing()
 	return page, nil
 }

@@ -1,0 +1,29 @@
+package export
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/rules"
+)
+
+func TestAFetchedListingThatIsPopularAgainHasOneEntry(t *testing.T) {
+	item, key := parse("claim:" + strings.Repeat("ab", 20))
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		json.NewEncoder(w).Encode(map[string]any{
+			"/v1/popular":    client.Page{Items: []client.Entry{{Fingerprint: key, Scheme: "claim"}}},
+			"/v1/status":     client.Status{Schemes: []string{"claim"}},
+			"/v1/lookups":    client.Results{Results: []client.Result{{Verdict: client.Verdict{Fingerprint: key, Status: client.Popular}}}},
+			"/v1/remembered": map[string][]byte{"hashes": binary.BigEndian.AppendUint64(nil, rules.NoteHash(item))},
+		}[r.URL.Path])
+	}))
+	defer node.Close()
+	if l, err := Read(t.Context(), client.New(node.URL, nil)); err != nil || len(l.Popular) != 1 || len(l.Unnamed)+len(l.Remembered) > 0 {
+		t.Errorf("got %+v, %v", l, err)
+	}
+}

@@ -1,0 +1,124 @@
+package scan
+
+// This file keeps the mail that the node did not take when it came, and sends it again.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"hash/crc32"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/mail/fingerprint"
+)
+
+const (
+	// maxLate messages wait for the node to answer or have room, for up to latePatience: a stamp's life, with the default epochs.
+	maxLate      = 4096
+	latePatience = 10 * time.Minute
+	lateAtOnce   = 8
+	// They use what live mail leaves of so many sightings. The rest of what a node takes is for its other clients.
+	latePerSecond = params.MailPerSecond * 4 / 5
+	lateBurst     = params.MailBurst * 2 / 3
+)
+
+// keep has a message wait for the node. The node may have it already, and a repeat does no harm.
+func (s *Scanner) keep(log *slog.Logger, m client.Message, at time.Time) {
+	select {
+	case s.late <- struct{}{}:
+		go s.reportLate(log, m, at)
+	default:
+		log.Warn("too many messages are waiting for the node; this one may never be reported", "waiting", maxLate)
+	}
+}
+
+// Finish gives the messages that are waiting a last few seconds, before the process ends.
+func (s *Scanner) Finish(log *slog.Logger) {
+	for end := time.Now().Add(drain); len(s.late) > 0 && time.Now().Before(end); {
+		time.Sleep(describeEvery / 10)
+	}
+	if left := len(s.late); left > 0 {
+		log.Warn("giving up messages that the node has not taken; they were delivered, and may not be counted", "messages", left)
+	}
+}
+
+// reportLate sends a message that has had its result, until the node has taken it. It keeps its date.
+func (s *Scanner) reportLate(log *slog.Logger, m client.Message, at time.Time) {
+	s.lateTurns <- struct{}{}
+	defer func() { _, _ = <-s.lateTurns, <-s.late }()
+	ctx, cancel := context.WithDeadline(context.Background(), at.Add(latePatience))
+	defer cancel()
+	again, err := s.tryLate(ctx, m, at)
+	for again && ctx.Err() == nil {
+		time.Sleep(describeEvery) // It keeps its turn, so that all wait while the node is over its rate.
+		again, err = s.tryLate(ctx, m, at)
+	}
+	if err != nil {
+		log.Warn("the node did not report a key of a message that had waited for it", "error", err)
+	}
+}
+
+// tryLate says again if the node did not answer, or was over its rate.
+func (s *Scanner) tryLate(ctx context.Context, m client.Message, at time.Time) (again bool, err error) {
+	node, err := s.describeNode(ctx)
+	if err != nil {
+		return true, err
+	}
+	if err := s.latePace.WaitN(ctx, sightings(m, node)); err != nil {
+		return false, err
+	}
+	judgement, err := s.judge(ctx, m, node, at)
+	refusal, answered := errors.AsType[*client.Error](err)
+	switch again = overloaded(judgement, err); {
+	case answered && strings.Contains(refusal.Message, client.TakenWithoutEpoch):
+		return false, nil
+	case judgement.Unreported != "":
+		return again, errors.New(judgement.Unreported)
+	}
+	return again || err != nil && !answered, err
+}
+
+// unavailable is how a node with no epoch answers, though it takes mail as ever.
+func unavailable(err error) bool {
+	refusal, answered := errors.AsType[*client.Error](err)
+	return answered && refusal.Code == http.StatusServiceUnavailable
+}
+
+// overloaded says whether a key was refused for the node's rate. One with no epoch says so only in words.
+func overloaded(judgement client.Judgement, err error) bool {
+	if refusal, answered := errors.AsType[*client.Error](err); answered {
+		return refusal.Code == http.StatusTooManyRequests || strings.Contains(refusal.Message, peer.ErrOverloaded.Error())
+	}
+	return strings.Contains(judgement.Unreported, peer.ErrOverloaded.Error())
+}
+
+// sightings returns the most that a gateway's message is to a node: one of each key under each scheme.
+func sightings(m client.Message, node *client.Status) int {
+	keys := max(len(m.Keys), len(m.FamiliarKeys))
+	for _, t := range m.Traits {
+		if t.Report && !m.Reply {
+			keys++
+		}
+	}
+	return min(2, cmp.Or(len(node.Schemes), 2)) * keys
+}
+
+// repeats notes a live message, and says whether one with the very same keys has just been sent.
+func (s *Scanner) repeats(m client.Message) bool {
+	var hash uint32
+	for _, key := range m.Keys {
+		hash = crc32.Update(hash, crc32.IEEETable, key.Fingerprint)
+	}
+	for _, t := range m.Traits {
+		if t.Report {
+			hash = crc32.Update(hash, crc32.IEEETable, fingerprint.ScopeOf(m).Reported(t))
+		}
+	}
+	return s.lately[hash%uint32(len(s.lately))].Swap(hash) == hash
+}

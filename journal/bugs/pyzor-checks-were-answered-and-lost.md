@@ -1,0 +1,13 @@
+# Pyzor checks were answered, and then lost (U33, E30)
+
+**Found by** a model that read the journal for faults that the known issues lacked, and tried them (U33), and a model that tested the mail connectors, and had not written them.
+
+**How it showed.** Of 20,000 checks in 4 s, all answered 200, about 8,000 never counted. A kill lost the last ten. An allowed digest had no whitelist count until it was listed (E30).
+
+**Cause.** A check did not wait for its sighting, and ignored a full queue. The allow list was asked only about listed items.
+
+**Fix.** A miss waits for the disk, and is refused if that fails. The DNS port refuses a miss that finds no room. A hit is still given at once, or a flood would switch scoring off. The allow list is always asked.
+
+**Test.** `TestAnswers` in `pyzor`, `TestAMissWhoseSightingFindsNoRoomIsRefused`, `TestAnItemIsAllowedThoughItIsNotListed`.
+
+**Cost.** New digests are answered no faster than the node counts them: 6,000 in turn took 5.0 s. A crash can still lose a hit's sighting, and those of the DNS port.

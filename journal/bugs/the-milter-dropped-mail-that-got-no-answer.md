@@ -1,0 +1,13 @@
+# The milter dropped mail that got no answer (C6, E13)
+
+**Found by** a model that tested the API and gateways (C6), and a model that tested the mail connectors, and had not written them.
+
+**How it showed.** Mail that came while a gateway's node was paused was never counted, if the node was then killed or the milter restarted, and the log did not say so. `watch` never named mail from a restart of the node.
+
+**Cause.** A request that timed out was left to the node's socket. Only gateways kept any mail, and a stop neither awaited nor logged it.
+
+**Fix.** Every milter keeps every message that got no answer, and sends it again as `unanswered`. A stop waits 5 s for those, and logs how many it gives up.
+
+**Test.** `TestMailThatGotNoAnswerIsSentAgainOrLoggedAsGivenUp`. `TestSlownessIsBounded` now waits, after its checks, for its kept message to expire.
+
+**Cost.** A stop can take 5 s more. The milter has no disk, so what it keeps is still lost if it stops while its node is away.
