@@ -12,7 +12,7 @@ import (
 	"tallyfold.org/tallyfold/internal/node/pleas"
 )
 
-// No release has stored a plea yet, so its golden files are kept apart. Its mark is in its name and its first byte.
+// A plea's mark is in its name and its first byte.
 func TestAPleaIsWrittenAsItsGoldenFileHasIt(t *testing.T) {
 	network, key, made := sig.NewNetwork([32]byte{1}), sig.FromSeed([32]byte{2}), time.Unix(1_800_000_000, 0)
 	request := clearing.Request{
@@ -27,7 +27,17 @@ func TestAPleaIsWrittenAsItsGoldenFileHasIt(t *testing.T) {
 		if kept == nil || !slices.Equal(kept.Bytes(), written.Bytes()) {
 			t.Fatalf("the plea of the %s is now written as %x (%v)", name, written.Bytes(), err)
 		}
+		if request.Under = 0; signer.IsAuthority() {
+			request.Under = 9
+		}
 		if err := same("its requests", kept.Requests, []clearing.Request{request}); err != nil {
+			t.Error(err)
+		}
+		later, err := clearing.Author{Network: network, Signer: signer, Key: key, Roster: 10}.Revise(kept, made)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := same("its requests, once signed again", later.Requests, kept.Requests); err != nil {
 			t.Error(err)
 		}
 	}

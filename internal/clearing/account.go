@@ -41,15 +41,14 @@ func (b *Book) Account(key string) Account {
 	slices.SortFunc(askers, func(x, y Asker) int {
 		return cmp.Or(cmp.Compare(y.Until, x.Until), x.Plea.Signer.compare(y.Plea.Signer))
 	})
-	var signers []Signer
 	byKind := map[bool][]*Plea{}
-	for _, asker := range askers {
+	for i, asker := range askers {
 		s := asker.Plea.Signer
 		if a.Voices.heard[s] {
 			a.Asking.add(s)
 		}
-		signers, byKind[s.IsAuthority()] = append(signers, s), append(byKind[s.IsAuthority()], asker.Plea)
-		if a.Until == 0 && a.Voices.carry(a.Asking, slices.Values(signers)) {
+		byKind[s.IsAuthority()] = append(byKind[s.IsAuthority()], asker.Plea)
+		if a.Until == 0 && a.Voices.carry(a.Asking, slices.Values(askers[:i+1])) {
 			a.Until, a.Proof = asker.Until, slices.Clip(byKind[s.IsAuthority()])
 		}
 	}

@@ -206,10 +206,10 @@ func (b *Book) judgeKey(key string) {
 }
 
 // askers yields those whose requests for a key stand, whether or not they count.
-func (b *Book) askers(key string) iter.Seq[Signer] {
-	return func(yield func(Signer) bool) {
+func (b *Book) askers(key string) iter.Seq[Asker] {
+	return func(yield func(Asker) bool) {
 		for _, v := range b.votes[key] {
-			if v.request.Until > b.now && !yield(v.by.Signer) {
+			if v.request.Until > b.now && !yield(Asker{v.by.Plea, v.request}) {
 				return
 			}
 		}

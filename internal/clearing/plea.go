@@ -26,6 +26,8 @@ const (
 	pleaDomain sig.Domain = "plea"
 	// pleaFormat is a plea's first byte, on a link and on disk.
 	pleaFormat = 1
+	// datedFormat is that of an authority's with requests from earlier versions. Each is followed by its Under.
+	datedFormat = 2
 
 	// A member's plea has room for about eighty messages.
 	memberKeys, memberBytes = 1024, 32 << 10
@@ -136,8 +138,8 @@ func Later(a, b *Plea) *Plea {
 
 // Read decodes a plea, and checks that the key in it has signed it. Whose key that is, is for [Voices.Check] to say.
 func Read(net *sig.Network, encoded []byte) (*Plea, error) {
-	if len(encoded) <= sig.SignatureSize || len(encoded) > MaxPleaBytes || encoded[0] != pleaFormat {
-		return nil, fmt.Errorf("these %d bytes are no plea of format %d", len(encoded), pleaFormat)
+	if len(encoded) <= sig.SignatureSize || len(encoded) > MaxPleaBytes || encoded[0] != pleaFormat && encoded[0] != datedFormat {
+		return nil, fmt.Errorf("these %d bytes are no plea of format %d or %d", len(encoded), pleaFormat, datedFormat)
 	}
 	body, signature := encoded[:len(encoded)-sig.SignatureSize], encoded[len(encoded)-sig.SignatureSize:]
 	r, digest := wire.NewReader(body[1:]), sha256.Sum256(body)
@@ -149,6 +151,11 @@ func Read(net *sig.Network, encoded []byte) (*Plea, error) {
 	}
 	for r.More() {
 		request := readRequest(r)
+		if encoded[0] == datedFormat {
+			request.Under = r.Uint64()
+		} else if p.Signer.IsAuthority() {
+			request.Under = p.Edition.Roster
+		}
 		if err := cmp.Or(r.Err(), request.check()); err != nil {
 			return nil, err
 		}
@@ -185,6 +192,9 @@ func (a Author) Revise(last *Plea, now time.Time, changes ...Change) (*Plea, err
 	last = cmp.Or(last, &Plea{})
 	requests := last.Standing(now)
 	for _, c := range changes {
+		if a.Signer.IsAuthority() {
+			c.Under = a.Roster
+		}
 		var err error
 		if requests, err = c.applyTo(requests); err != nil {
 			return nil, err
@@ -202,11 +212,16 @@ func (a Author) serialAfter(last Edition, now time.Time) uint64 {
 }
 
 func (a Author) sign(e Edition, requests []Request) (*Plea, error) {
-	key := a.Key.Public()
-	body := append(a.Signer.appendTo([]byte{pleaFormat}), key[:]...)
+	key, format := a.Key.Public(), byte(pleaFormat)
+	if a.Signer.IsAuthority() && slices.ContainsFunc(requests, func(r Request) bool { return r.Under != e.Roster }) {
+		format = datedFormat
+	}
+	body := append(a.Signer.appendTo([]byte{format}), key[:]...)
 	body = binary.AppendUvarint(binary.AppendUvarint(body, e.Roster), e.Serial)
 	for _, r := range requests {
-		body = r.appendTo(body)
+		if body = r.appendTo(body); format == datedFormat {
+			body = binary.AppendUvarint(body, r.Under)
+		}
 	}
 	if err := checkRoom(a.Signer, requests, len(body)+sig.SignatureSize); err != nil {
 		return nil, err

@@ -32,6 +32,8 @@ type Request struct {
 	Reason string
 	// Made and Until are in seconds since 1970.
 	Made, Until int64
+	// Under is the roster version under which an authority made it. A member's has 0.
+	Under uint64
 }
 
 func (r Request) check() error {

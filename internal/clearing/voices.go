@@ -31,7 +31,7 @@ type Voices struct {
 	// heard has the signers of the versions around it too, so that a change of roster finds their pleas in place. Those that count are true.
 	heard map[Signer]bool
 	// councils has the earlier sets of authorities, and goneIn the first version without each former one. mayLie is how many present ones may.
-	councils []*genesis.Policy
+	councils []council
 	goneIn   map[Signer]uint64
 	mayLie   int
 }
@@ -49,31 +49,39 @@ func (c *Count) add(s Signer) {
 
 // carry says whether some askers clear a key, given how many of them count.
 //
-// Replacing an authority ends no clearing: the quorum may come from an earlier council, while it has more present authorities than may lie.
-func (v *Voices) carry(c Count, askers iter.Seq[Signer]) bool {
+// A change of the authorities ends no clearing: what a quorum asked for before it stands, while more of those remain than may lie.
+func (v *Voices) carry(c Count, askers iter.Seq[Asker]) bool {
 	if c.Members >= v.Needed.Members || c.Authorities >= v.Needed.Authorities {
 		return true
 	}
-	return c.Authorities > v.mayLie && slices.ContainsFunc(v.councils, func(council *genesis.Policy) bool {
-		asking := 0
-		for s := range askers {
-			if slices.Contains(council.Authorities, s.Authority) {
-				asking++
+	return c.Authorities > v.mayLie && slices.ContainsFunc(v.councils, func(then council) bool {
+		asking, remaining := 0, 0
+		for a := range askers {
+			if a.Under < then.until && slices.Contains(then.Authorities, a.Plea.Signer.Authority) {
+				if asking++; v.heard[a.Plea.Signer] {
+					remaining++
+				}
 			}
 		}
-		return asking >= v.Needed.Authorities
+		return asking >= then.Quorum && remaining > v.mayLie
 	})
 }
 
-// Suffice says whether some signers would clear a key.
-func (v *Voices) Suffice(signers []Signer) bool {
+// Suffice says whether some askers would clear a key.
+func (v *Voices) Suffice(askers []Asker) bool {
 	var c Count
-	for _, s := range signers {
-		if v.heard[s] {
-			c.add(s)
+	for _, a := range askers {
+		if v.heard[a.Plea.Signer] {
+			c.add(a.Plea.Signer)
 		}
 	}
-	return v.carry(c, slices.Values(signers))
+	return v.carry(c, slices.Values(askers))
+}
+
+// A council is the authorities as they were until some version.
+type council struct {
+	*genesis.Policy
+	until uint64
 }
 
 // hearCouncils notes the authorities as they were before their latest changes.
@@ -85,7 +93,7 @@ func (v *Voices) hearCouncils(g *genesis.Genesis) {
 			continue
 		}
 		if change.Version <= v.Version {
-			v.councils = append(v.councils, before)
+			v.councils = append(v.councils, council{before, change.Version})
 		}
 		for _, key := range before.Authorities {
 			if s := (Signer{Authority: key}); v.goneIn[s] == 0 && !slices.Contains(present, key) {

@@ -81,13 +81,13 @@ func compareAskers(c client.ClearingCertificate, a clearing.Account) (unbacked i
 			return 0, errors.New("its askers, or their dates or reasons, are not those of its pleas")
 		}
 	}
-	members, reason := 0, ""
+	members, former, reason := 0, len(signed.Askers)-signed.Members-signed.Authorities, ""
 	for _, asker := range c.Askers {
 		if reason = cmp.Or(reason, asker.Reason); asker.Member != nil {
 			members++
 		}
 	}
-	if c.Members != members || c.Authorities != len(c.Askers)-members || c.Reason != reason || c.ClearingBar != signed.ClearingBar {
+	if c.Members != members || c.Authorities != len(c.Askers)-members-former || c.Reason != reason || c.ClearingBar != signed.ClearingBar {
 		return 0, errors.New("its numbers or its reason are not those of its askers")
 	}
 	return len(c.Askers) - len(signed.Askers), nil
@@ -95,16 +95,14 @@ func compareAskers(c client.ClearingCertificate, a clearing.Account) (unbacked i
 
 // heldInItsTime refuses askers who were enough only under a version that had ended when they asked, or are too few now.
 func (v Verifier) heldInItsTime(a clearing.Account) error {
-	var signers []clearing.Signer
 	next := v.rosters.Version(a.Voices.Version + 1)
 	for _, asker := range a.Askers {
 		if next != nil && v.genesis.EpochAt(time.Unix(asker.Made, 0)) > next.FromEpoch && slices.Contains(a.Proof, asker.Plea) {
 			return fmt.Errorf("%v asked after roster %d had ended", asker.Plea.Signer, a.Voices.Version)
 		}
-		signers = append(signers, asker.Plea.Signer)
 	}
 	inForce := v.Present.At(v.genesis.EpochAt(v.now))
-	if v.now.Unix() < a.Until && inForce.Version > a.Voices.Version && !clearing.NewVoices(v.genesis, v.Present, inForce).Suffice(signers) {
+	if v.now.Unix() < a.Until && inForce.Version > a.Voices.Version && !clearing.NewVoices(v.genesis, v.Present, inForce).Suffice(a.Askers) {
 		return fmt.Errorf("its askers are too few under roster %d, which is now in force; ask a node whether it is still cleared", inForce.Version)
 	}
 	return nil
