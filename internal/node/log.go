@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -20,7 +19,7 @@ type peerLog struct {
 	*wal.Log
 	// version is the highest that a record has named since the start. Only the machine stores it.
 	version atomic.Uint64
-	// present is the highest epoch that one has named. The counting window's reports are in the files of later ones.
+	// present is the highest epoch that one has named, or that of the start. The counting window's reports are in the files of later ones.
 	present atomic.Uint64
 	floor   atomic.Uint64
 	raised  chan struct{}
@@ -68,12 +67,8 @@ func (l *peerLog) Sync() error {
 	if err := l.Log.Sync(); err != nil || l.mark == nil {
 		return err
 	}
-	lengths := l.Lengths()
-	if present := l.present.Load(); present > 0 {
-		maps.DeleteFunc(lengths, func(epoch uint64, _ int64) bool { return epoch > present+1 })
-	}
 	// A mark that lags only notices less, unless the next start is to trust it.
-	if err := l.mark.Note(lengths); err != nil && l.mark.Exact {
+	if err := l.mark.Note(l.Lengths(), l.present.Load()+1); err != nil && l.mark.Exact {
 		return fmt.Errorf("the mark that trust_disk needs cannot be written; mend that, then restart: %w", err)
 	}
 	return nil

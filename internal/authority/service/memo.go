@@ -4,7 +4,6 @@ package service
 // is kept in the machine's memory, which outlasts the process and is in no such snapshot. A reboot loses it.
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -18,13 +17,8 @@ import (
 	"tallyfold.org/tallyfold/internal/node/disk"
 )
 
-// MemoDirVariable is the environment variable that names another folder for the memo. That too must be in memory.
-// With it an authority that has no /dev/shm votes at once after a restart; that gain was not measured. It is off because
-// nothing checks that the folder is in memory, and a memo on the disk lets a snapshot pass for the latest state.
-// Set it where /dev/shm is missing, and in tests. See journal/bugs/the-memo-could-be-on-the-disk.md.
-const MemoDirVariable = "TALLYFOLD_MEMO_DIR"
-
-func memoDir() string { return cmp.Or(os.Getenv(MemoDirVariable), "/dev/shm") }
+// MemoDirVariable names another folder for the memo.
+const MemoDirVariable = disk.MemoDirVariable
 
 // memoUser is whose the memo is. Root keeps that of the folder's owner, who may be the next to run there.
 func memoUser(dir string) int {
@@ -36,7 +30,7 @@ func memoUser(dir string) int {
 
 // memoPath names the user, since nobody can replace what a former owner has left in /dev/shm.
 func memoPath(dir string) string {
-	return filepath.Join(memoDir(), memoName(dir, fmt.Sprint(memoUser(dir))))
+	return filepath.Join(disk.MemoDir(), memoName(dir, fmt.Sprint(memoUser(dir))))
 }
 
 func memoName(dir, user string) string {
@@ -46,9 +40,9 @@ func memoName(dir, user string) string {
 
 // otherMemos returns the folder's other users' memos.
 func otherMemos(dir string) (paths []string) {
-	names, _ := fs.Glob(os.DirFS(memoDir()), memoName(dir, "*")) // The pattern is well formed.
+	names, _ := fs.Glob(os.DirFS(disk.MemoDir()), memoName(dir, "*")) // The pattern is well formed.
 	for _, name := range names {
-		if path := filepath.Join(memoDir(), name); path != memoPath(dir) {
+		if path := filepath.Join(disk.MemoDir(), name); path != memoPath(dir) {
 			paths = append(paths, path)
 		}
 	}
@@ -80,7 +74,7 @@ func writeMemo(dir, mark string) {
 	for _, path := range otherMemos(dir) {
 		_ = os.Remove(path) // It would vouch for a snapshot. One that is another user's is overtaken.
 	}
-	f, err := os.CreateTemp(memoDir(), ".partial-*")
+	f, err := os.CreateTemp(disk.MemoDir(), ".partial-*")
 	if err == nil {
 		defer os.Remove(f.Name())
 		_ = f.Chown(memoUser(dir), -1) // A root that may not still has its memo.

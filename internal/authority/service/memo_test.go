@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"tallyfold.org/tallyfold/internal/node/disk"
 )
 
 // TestMain keeps the memos out of /dev/shm, which the machine may not have.
@@ -68,7 +70,7 @@ func TestAMemoUnderAnotherNameVouchesForNoSnapshot(t *testing.T) {
 	m := newMeeting(t, 3)
 	s := m.open(0)
 	named := func(user string) string {
-		return filepath.Join(memoDir(), fmt.Sprintf("tallyfold-authority-%s%.16x", user, sha256.Sum256([]byte(s.Dir))))
+		return filepath.Join(disk.MemoDir(), fmt.Sprintf("tallyfold-authority-%s%.16x", user, sha256.Sum256([]byte(s.Dir))))
 	}
 	check(t, os.WriteFile(named("4141-"), []byte(s.witness.Mark), 0o600))
 	check(t, Resume(s.Dir))

@@ -108,7 +108,8 @@ func (m *Member) signCounts(now role.Moment) {
 	}
 	for room := now.Budget(params.TickReports); room > 0 && qs.ready.Len() > 0; {
 		q := qs.ready.Pop()
-		if whole := max(1, rules.Before(q.came.Epoch, rules.Hold-1)) >= qs.oldest; whole && !q.expired(now) && m.maySign(q.came.Epoch) && !m.awaitsHandover(now, q.came.Epoch) {
+		whole := max(1, rules.Before(q.came.Epoch, rules.Hold-1)) >= qs.oldest && (m.Window == nil || m.Window.HasAll(q.Item, q.came.Epoch))
+		if whole && !q.expired(now) && m.maySign(q.came.Epoch) && !m.awaitsHandover(now, q.came.Epoch) {
 			work := m.signCount(q)
 			qs.ready.Charge(int64(work))
 			room -= work

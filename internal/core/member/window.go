@@ -16,6 +16,7 @@ import (
 type Window interface {
 	Counting(item evidence.Item, epoch uint64) ([]evidence.Report, params.Work)
 	CaughtUp() bool
+	HasAll(item evidence.Item, epoch uint64) bool
 }
 
 // StoredEpochs returns those of which the member has reports.

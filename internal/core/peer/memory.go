@@ -22,7 +22,7 @@ type memory struct {
 	since uint64
 	// late says that the peer has had an update from before its start.
 	late bool
-	// restored is the latest version, and the epoch, of the last start that was Config.Restored.
+	// restored has the epoch of the last start whose log may have been old, whichever versions that knew of.
 	restored  wire.Period
 	soundness soundness
 }
@@ -41,7 +41,7 @@ const caughtUpNote = wire.Inventory
 const restoredNote = wire.Summary
 
 func (p *Peer) noteRestored() {
-	if p.cfg.Restored || p.disk.Damaged {
+	if p.cfg.Restored || p.cfg.Rebooted || p.disk.Damaged {
 		p.memory.restored = wire.Period{Version: p.rosters.Latest().Version, Epoch: p.now.Epoch}
 		p.disk.Append(wire.Message{Kind: restoredNote, Period: p.memory.restored})
 	}
@@ -62,7 +62,7 @@ func (p *Peer) memoryOf(t *term) member.Memory {
 	return member.Memory{
 		Forgetful:      forgetful,
 		ForgetfulEarly: forgetful && early,
-		Restored:       t.version() <= m.restored.Version && p.now.Epoch <= m.restored.Epoch+keptEpochs+1,
+		Restored:       m.restored.Epoch != 0 && p.now.Epoch <= m.restored.Epoch+keptEpochs+1,
 		KnownIn:        min(t.openedIn, cmp.Or(m.noted[t.version()], t.openedIn)),
 	}
 }
@@ -80,6 +80,9 @@ func (p *Peer) noteUpdate(made time.Time) {
 // noteCaughtUp makes no note while the member is unconfirmed, so that a restart does not end its doubt.
 func (p *Peer) noteCaughtUp(t *term) {
 	epoch := p.feed.Standing.Epoch
+	if t.version() == 1 && p.current && !p.memory.late && p.memory.restored.Epoch == 0 {
+		p.window.MarkNew()
+	}
 	if t.kept = t.kept || t.member.Batches.Complete; t.kept && epoch > t.notedIn && !t.member.Unconfirmed() {
 		if _, ok := p.disk.Append(wire.Message{Kind: caughtUpNote, Period: t.rules.Period(epoch)}); ok {
 			t.notedIn = epoch

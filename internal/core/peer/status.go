@@ -43,6 +43,9 @@ type Status struct {
 	TalliedReports int  // others' reports, kept as a member
 	CatchingUp     bool // as a member: it does not yet sign counts
 	LogDamaged     bool
+	// Awaited has the silent mates of a member that is CatchingUp. LostUntil is [window.Keeper.LostUntil].
+	Awaited   []roster.ID
+	LostUntil uint64
 
 	// Queues is everywhere that work can wait, or be dropped.
 	Queues []flow.Queue
@@ -94,6 +97,10 @@ func (p *Peer) describeRoles(s *Status, t *term) {
 	if t.keeper != nil {
 		s.CatchingUp = s.CatchingUp || !t.keeper.CaughtUp()
 		s.Queues = append(s.Queues, flow.Queue{Name: "to_keep", Bytes: p.window.Bytes(), Dropped: t.keeper.Refused})
+		s.LostUntil = t.keeper.LostUntil()
+	}
+	if s.CatchingUp {
+		s.Awaited = slices.DeleteFunc(slices.Clone(t.seat.Router.Mates), p.heard)
 	}
 	if j := t.juror(p.now.Epoch); j != nil {
 		s.Roles, s.Queues = append(s.Roles, "juror"), append(s.Queues, j.Queues()...)

@@ -9,6 +9,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // CaughtUp says whether the keeper has its committee's saved reports, but for those that are still fresh.
@@ -22,6 +23,7 @@ func (k *Keeper) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
 		k.CatchUpAnew(now)
 	}
 	waited, patience := now.Mono-k.roundAt, k.seat.EpochLength()/2
+	defer k.inheritPast(now)
 	if waited == 0 || k.caughtUp && waited <= patience {
 		return
 	}
@@ -34,12 +36,52 @@ func (k *Keeper) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
 	expired := waited > time.Duration(k.seat.Rules.Reach()+keptEpochs)*k.seat.EpochLength()
 	if fetched && (awaited == 0 || waited > patience) || expired {
 		k.caughtUp, k.levelIn, k.roundAt, k.roundIn = true, min(max(k.levelIn, k.roundIn), now.Epoch), now.Mono, now.Epoch
-		v := k.seat.Rules
+		v, lostIn := k.seat.Rules, min(k.store.lostIn, now.Epoch)
+		if expired {
+			lostIn = 0
+		}
+		k.store.improve(true, lostIn)
 		k.store.markLevel(v.Roster.Version, k.levelIn)
 		if len(v.Later) == 0 && v.Layout.Committees() <= rules.Keepers { // It keeps every item, so the next version finds it level too.
 			k.store.markLevel(v.Roster.Version+1, k.levelIn)
 		}
 	}
+}
+
+// inheritPast ends the doubt of a keeper that had lost its reports, once it has all those of a mate that has not, or of every other partner.
+// Any partner will do for a newcomer, whose mates may all be new.
+func (k *Keeper) inheritPast(now role.Moment) {
+	if !k.caughtUp || k.store.lostIn == 0 {
+		return
+	}
+	gave := func(p *partner) bool { return p.word&(hasPast|hasMore) == hasPast && len(p.settled(now)) == 0 }
+	mates, others := k.partners[:len(k.seat.Router.Mates)], k.partners[len(k.seat.Router.Mates):]
+	if previous := k.seat.Rules.Previous; previous != nil && k.seat.Self >= previous.NextID {
+		mates = k.partners
+	}
+	if lo.SomeBy(mates, gave) || len(others) > 0 && lo.EveryBy(others, gave) || k.store.hasPast(k.store.oldest) {
+		k.store.MarkWhole()
+	}
+}
+
+// HasAll says whether the keeper has all of an item's saved reports that count in an epoch, but for those that are still fresh.
+// Being level with mates that are as empty as it is shows nothing. Then the reports can have come only from the item's twin.
+func (k *Keeper) HasAll(item evidence.Item, epoch uint64) bool {
+	if k.store.hasPast(epoch) {
+		return true
+	}
+	twin := int(k.keepersOf(item)[1])
+	return twin != k.seat.Committee() && lo.SomeBy(k.partners, func(p *partner) bool {
+		return p.committee == twin && (p.run == 0 || p.word&hasPast != 0) // If that one is silent, mates have others.
+	})
+}
+
+// LostUntil returns the last epoch in which reports count that the keeper and all its mates may have lost, or 0.
+func (k *Keeper) LostUntil() uint64 {
+	if s := k.store; s.lostIn != 0 && s.lostIn != blank {
+		return s.lostIn + s.reach
+	}
+	return 0
 }
 
 // CatchUpAnew is for a keeper that has been cut off, or whose clock has made it ignore some epochs.

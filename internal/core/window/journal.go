@@ -4,6 +4,7 @@ package window
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/core/params"
@@ -20,8 +21,15 @@ const (
 	pageForm
 	keptForm  // reports
 	shedForm  // reports that have been handed over
-	wholeForm // the peer has lost nothing; then levelIn
-	lostForm  // it may have
+	wholeForm // the peer is whole; then levelIn
+	lostForm  // it is not
+)
+
+const (
+	// noVersion stands before lostIn, which either note has in the way of levelIn.
+	noVersion = 0
+	// blank is the lostIn of a peer that has lost its reports, or never had any, until it has caught up.
+	blank = math.MaxInt64
 )
 
 // keptEpochs is for how many epochs a report is kept after the last in which it counts.
@@ -34,6 +42,10 @@ type journal struct {
 	whole   bool
 	wholeAt store.Mark // is synced before that is noted
 	notedIn uint64     // the file of the last note
+	// outdated says that this note says less than it could.
+	outdated bool
+	// lostIn is the last epoch whose reports the peer may have lost, if it has since met only keepers that had lost them too. Otherwise it is 0.
+	lostIn uint64
 	// levelIn has, by version, the last epoch in which its keeper was level with enough partners.
 	levelIn map[uint64]uint64
 	// unlogged has the shelves that must be logged again, and how many of each one's entries.
@@ -42,7 +54,7 @@ type journal struct {
 
 // New returns an empty store, for a window of so many epochs.
 func New(g *genesis.Genesis, disk *store.Disk, reach uint64) *Store {
-	return &Store{genesis: g, journal: journal{disk: disk, levelIn: map[uint64]uint64{}, unlogged: map[*shelf]int{}}, reach: reach}
+	return &Store{genesis: g, journal: journal{disk: disk, lostIn: blank, levelIn: map[uint64]uint64{}, unlogged: map[*shelf]int{}}, reach: reach}
 }
 
 // Replay takes a wire.Window from the log.
@@ -55,6 +67,11 @@ func (s *Store) Replay(m wire.Message) {
 			version, epoch := in.Uint64(), in.Uint64()
 			s.levelIn[version] = epoch
 		}
+		var noted bool
+		if s.lostIn, noted = s.levelIn[noVersion]; !noted && !s.whole {
+			s.lostIn = blank
+		}
+		delete(s.levelIn, noVersion)
 	}
 	reports, _ := evidence.Unpack(in.Rest()) // The log has checked that these are the bytes that it was given.
 	for _, report := range reports {
@@ -72,17 +89,43 @@ func (s *Store) Replay(m wire.Message) {
 
 // Replayed ends the replay. restored says that the log is known to lack something that it once had.
 func (s *Store) Replayed(restored bool) {
-	if s.compact(); restored && s.whole {
-		s.whole = false
-		clear(s.levelIn)
-		s.write(lostForm, s.notedIn, nil)
+	if s.compact(); restored {
+		s.lostIn = blank
+		s.Doubt()
+	}
+}
+
+// Doubt is for a start whose log may lack something that it once had. The peer vouches for nothing until it has caught up.
+func (s *Store) Doubt() {
+	s.whole = false
+	if clear(s.levelIn); s.notedIn != 0 {
+		s.note(s.notedIn)
 	}
 }
 
 // MarkWhole is for a peer that has lost nothing.
-func (s *Store) MarkWhole() {
-	if !s.whole {
-		s.whole, s.wholeAt = true, s.disk.Appended()
+func (s *Store) MarkWhole() { s.improve(true, 0) }
+
+// MarkNew is for a peer whose log was empty because its network is new.
+func (s *Store) MarkNew() { s.improve(s.whole, 0) }
+
+// improve has the change noted once all that led to it is on disk.
+func (s *Store) improve(whole bool, lostIn uint64) {
+	if whole != s.whole || lostIn != s.lostIn {
+		s.whole, s.lostIn, s.wholeAt, s.outdated = whole, lostIn, s.disk.Appended(), true
+	}
+}
+
+// hasPast says whether no report that counts in an epoch is known to be lost.
+func (s *Store) hasPast(epoch uint64) bool { return s.lostIn == 0 || s.lostIn+s.reach < epoch }
+
+func (s *Store) note(file uint64) {
+	form := byte(lostForm)
+	if s.whole {
+		form = wholeForm
+	}
+	if s.write(form, file, nil, append(s.levels(), noVersion, s.lostIn)...) {
+		s.notedIn, s.outdated = file, false
 	}
 }
 
@@ -90,7 +133,6 @@ func (s *Store) markLevel(version, epoch uint64) {
 	if epoch > s.levelIn[version]+1 { // What it has just fetched is of earlier epochs than a start would wait for.
 		s.wholeAt = s.disk.Appended()
 	}
-	s.MarkWhole()
 	maps.DeleteFunc(s.levelIn, func(_, last uint64) bool { return last+keptEpochs < epoch })
 	s.levelIn[version] = epoch
 }
@@ -134,8 +176,8 @@ func (s *Store) SetReach(reach uint64) {
 // tend makes the epoch's note, and logs a tick's worth of what must be logged again.
 func (s *Store) tend() {
 	present := s.oldest + keptEpochs - 1 // whatever the clock says
-	if s.whole && s.notedIn < present && s.disk.Safe(s.wholeAt) && s.write(wholeForm, present, nil, s.levels()...) {
-		s.notedIn = present
+	if s.lostIn != blank && (s.notedIn < present || s.outdated) && s.disk.Safe(s.wholeAt) {
+		s.note(max(s.notedIn, present))
 	}
 	if len(s.unlogged) == 0 {
 		return

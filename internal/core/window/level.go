@@ -31,6 +31,7 @@ const sumEntries = 16 * params.PageReports
 const (
 	isWhole = 1 << iota
 	hasMore // changes than the page names
+	hasPast
 )
 
 type partner struct {
@@ -192,6 +193,9 @@ func (k *Keeper) answer(p *partner, in *wire.Reader) ([]wire.Message, params.Wor
 	}
 	if k.store.whole {
 		word |= isWhole
+	}
+	if k.store.hasPast(k.store.oldest) {
+		word |= hasPast
 	}
 	for _, on := range changed {
 		parts, since = appendNumbers(parts, on.epoch, 0, uint64(len(on.entries)), 0), on.change

@@ -10,7 +10,6 @@ import (
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/inquiry"
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -225,9 +224,7 @@ func TestAHomeThatAllComesBackFromBackupsSignsNoLowCount(t *testing.T) { restore
 
 // A snapshot of a whole disk has the mark too. Each member sees just what it would after a power cut, had the report never been made.
 func TestAHomeThatAllComesBackFromSnapshotsSignsNoLowCount(t *testing.T) {
-	if !knownbug.Open(t, "P5", `Honest members signed \[0 0 .*the count is 1`) {
-		restoreAHome(t, false)
-	}
+	restoreAHome(t, false)
 }
 
 func restoreAHome(t *testing.T, noticed bool) {
@@ -241,7 +238,7 @@ func restoreAHome(t *testing.T, noticed bool) {
 	w.kill(outside[0])
 	w.kill(home...)
 	for id, backup := range backups {
-		w.peers[id].log, w.peers[id].restored = backup, noticed
+		w.peers[id].log, w.peers[id].restored, w.peers[id].rebooted = backup, noticed, !noticed
 	}
 	w.restart(home...)
 	w.run(8 * time.Second)

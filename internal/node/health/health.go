@@ -43,6 +43,10 @@ type Facts struct {
 	// PastAwaits has the members that the fetch cannot reach, and PastUnsaved is why past listings cannot be written.
 	PastAwaits  []roster.ID
 	PastUnsaved error
+	// Awaited has the silent mates of a member that is catching up.
+	Awaited []roster.ID
+	// LostUntil is the last epoch in which reports count that its whole committee may have lost.
+	LostUntil uint64
 }
 
 // MaxSeedAge is how long a seed should serve. The longer it does, the more juries
@@ -128,7 +132,7 @@ func (f Facts) whyUnheard(required int) *client.Trouble {
 
 // Warnings returns what has not stopped the node, but may stop it or its network.
 func Warnings(f Facts) (warnings []client.Trouble) {
-	for _, w := range []*client.Trouble{f.absence(), f.overload(), f.shortWindow(), f.comingProtocol(), f.leaving(), f.noClaims(), f.oldSeed(), f.fewAuthorities(), f.pastInDoubt()} {
+	for _, w := range []*client.Trouble{f.absence(), f.overload(), f.shortWindow(), f.comingProtocol(), f.leaving(), f.noClaims(), f.oldSeed(), f.fewAuthorities(), f.pastInDoubt(), f.reportsInDoubt()} {
 		if w != nil {
 			warnings = append(warnings, *w)
 		}

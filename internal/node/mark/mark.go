@@ -2,7 +2,7 @@
 //
 // The mark is a file beside the keys. It says how long the log was when it was last synced, which file
 // the mark itself is, and by when that was last changed. A copy of the log is too short for it, and a copy
-// of the mark is another file, or has changed since. A snapshot of a whole disk goes unnoticed.
+// of the mark is another file, or has changed since. A snapshot of a whole disk is older than the memo.
 package mark
 
 import (
@@ -31,9 +31,13 @@ type Finding int
 const (
 	// Unknown is for a log without a mark, an empty log, and one that agrees with a mark which may have lagged.
 	Unknown Finding = iota
-	// Restored says that the log, or the mark, is not as the last run left it.
+	// Restored says that the log is older than the last run left it, or is a copy that may be.
 	Restored
-	// Intact says that the log has all that was ever synced, unless the whole disk is a snapshot.
+	// Moved says that the folder is a copy, and its log has all that the last run left.
+	Moved
+	// Rebooted says that the memo is gone, so the whole disk may be a snapshot.
+	Rebooted
+	// Intact says that the log has all that was ever synced, unless the machine has been rebooted from a snapshot.
 	Intact
 )
 
@@ -52,35 +56,60 @@ type contents struct {
 	ChangedBy time.Time        `json:"changed_by"`
 	Exact     bool             `json:"exact"`
 	Lengths   map[uint64]int64 `json:"lengths"` // of the log's files, by epoch
+	// Later is the length of all files after the epoch Present together. Those are the counting window's.
+	Present uint64 `json:"present"`
+	Later   int64  `json:"later"`
+	Memo    memo   `json:"memo"`
+}
+
+func read(dir string) (c contents, ok bool) {
+	text, err := disk.Read(filepath.Join(dir, FileName), fileBytes)
+	ok = err == nil && json.Unmarshal(text, &c) == nil && c.Format == 1
+	return c, ok
+}
+
+func lengthAfter(present uint64, lengths map[uint64]int64) (sum int64) {
+	for epoch, length := range lengths {
+		if epoch > present {
+			sum += length
+		}
+	}
+	return sum
 }
 
 // Check compares the lengths of a log's files with the mark in dir.
 func Check(dir string, lengths map[uint64]int64) Finding {
-	path := filepath.Join(dir, FileName)
-	text, err := disk.Read(path, fileBytes)
-	var c contents
+	c, ok := read(dir)
 	var stat unix.Stat_t
-	if err != nil || json.Unmarshal(text, &c) != nil || c.Format != 1 || unix.Stat(path, &stat) != nil {
-		return Unknown
-	}
-	if len(lengths) == 0 { // The peer can see that for itself.
+	if !ok || unix.Stat(filepath.Join(dir, FileName), &stat) != nil || len(lengths) == 0 { // The peer can see for itself that its log is empty.
 		return Unknown
 	}
 	// A copy can keep a file's time of writing, but not its time of change.
-	if stat.Ino != c.Inode || stat.Ctim != stat.Mtim || time.Unix(stat.Ctim.Unix()).After(c.ChangedBy) {
+	copied := stat.Ino != c.Inode || stat.Ctim != stat.Mtim || time.Unix(stat.Ctim.Unix()).After(c.ChangedBy)
+	backdated := c.ChangedBy.Sub(time.Unix(stat.Mtim.Unix())) > time.Hour // That is an operator's word.
+	last, recalled := c.Memo.read(dir)
+	switch latest := recalled && last.Equal(c.ChangedBy); {
+	case c.isLongerThan(lengths) || backdated || last.After(c.ChangedBy) || copied && !latest:
 		return Restored
+	case copied:
+		return Moved
+	case c.Exact:
+		return Intact
+	case c.Memo != "" && !latest:
+		return Rebooted
 	}
+	return Unknown
+}
+
+func (c contents) isLongerThan(lengths map[uint64]int64) bool {
 	epochs := slices.Sorted(maps.Keys(lengths))
 	oldest, newest := epochs[0], epochs[len(epochs)-1]
 	for epoch, length := range c.Lengths {
 		if expired := epoch+rules.Retain+rules.Hold <= newest && epoch < oldest; !expired && lengths[epoch] < length {
-			return Restored
+			return true
 		}
 	}
-	if c.Exact {
-		return Intact
-	}
-	return Unknown
+	return oldest <= c.Present && lengthAfter(c.Present, lengths) < c.Later // Files expire in order.
 }
 
 // Keeper keeps a mark up to date. It is not safe for concurrent use.
@@ -89,6 +118,7 @@ type Keeper struct {
 	// Exact has every change synced, so that the next start may find the log Intact.
 	Exact bool
 
+	memo     memo
 	syncedAt time.Time
 	// file stays open between its syncs, as opening it costs more than writing it.
 	file  *os.File
@@ -96,8 +126,12 @@ type Keeper struct {
 	space [fileBytes]byte
 }
 
-// Note must follow each sync of the log, before the peer is told of that.
-func (k *Keeper) Note(lengths map[uint64]int64) error {
+// Note must follow each sync of the log, before the peer is told of that. The files after the epoch present are noted together.
+func (k *Keeper) Note(lengths map[uint64]int64, present uint64) error {
+	if k.memo == "" {
+		c, _ := read(k.Dir) // Without one, it gets a new memo.
+		k.memo = c.Memo.orNew(k.Dir)
+	}
 	if err := k.open(); err != nil {
 		return err
 	}
@@ -106,9 +140,10 @@ func (k *Keeper) Note(lengths map[uint64]int64) error {
 	if !k.Exact { // After a power cut the file's times can be newer than its contents.
 		changedBy = changedBy.Add(syncEvery)
 	}
-	if _, err := k.file.WriteAt(k.text(changedBy, lengths), 0); err != nil {
+	if _, err := k.file.WriteAt(k.text(changedBy, lengths, present), 0); err != nil {
 		return errors.Join(err, k.Close())
 	}
+	k.memo.write(changedBy)
 	if !k.Exact && now.Sub(k.syncedAt) < syncEvery {
 		return nil
 	}
@@ -117,11 +152,13 @@ func (k *Keeper) Note(lengths map[uint64]int64) error {
 }
 
 // text is the JSON of contents. A node wakes to write it several times a second, and encoding/json then costs as much as the write.
-func (k *Keeper) text(changedBy time.Time, lengths map[uint64]int64) []byte {
+func (k *Keeper) text(changedBy time.Time, lengths map[uint64]int64, present uint64) []byte {
 	b := strconv.AppendUint(append(k.space[:0], `{"mark":1,"inode":`...), k.inode, 10)
 	b = changedBy.UTC().AppendFormat(append(b, `,"changed_by":"`...), time.RFC3339Nano)
-	b = append(strconv.AppendBool(append(b, `","exact":`...), k.Exact), `,"lengths":{`...)
-	epochs := slices.Sorted(maps.Keys(lengths))
+	b = strconv.AppendUint(append(append(append(b, `","memo":"`...), k.memo...), `","present":`...), present, 10)
+	b = strconv.AppendInt(append(b, `,"later":`...), lengthAfter(present, lengths), 10)
+	b = append(strconv.AppendBool(append(b, `,"exact":`...), k.Exact), `,"lengths":{`...)
+	epochs := slices.DeleteFunc(slices.Sorted(maps.Keys(lengths)), func(epoch uint64) bool { return epoch > present })
 	for _, epoch := range epochs[max(0, len(epochs)-maxFiles):] {
 		b = strconv.AppendUint(append(b, '"'), epoch, 10)
 		b = append(strconv.AppendInt(append(b, `":`...), lengths[epoch], 10), ',')

@@ -2,16 +2,19 @@ package mark_test
 
 import (
 	"errors"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
+	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/mark"
 )
 
 type lengths = map[uint64]int64
 
 func TestWhatTheMarkNotices(t *testing.T) {
+	t.Setenv(disk.MemoDirVariable, t.TempDir())
 	old, last := lengths{5: 100, 6: 40}, lengths{5: 100, 6: 70, 7: 10}
 	for _, tc := range []struct {
 		name, command string
@@ -27,6 +30,7 @@ func TestWhatTheMarkNotices(t *testing.T) {
 		{"an old folder", "rm -r node && mv backup node", old, mark.Restored},
 		{"old files copied in place", "cp -p backup/mark node/mark", old, mark.Restored},
 		{"an operator's word", "touch -t 200001010000 node/mark", last, mark.Restored},
+		{"a copy of all", "cp -pR node copy && rm -r node && mv copy node", last, mark.Moved},
 		{"an empty log", "true", nil, mark.Unknown},
 		{"no mark", "rm node/mark", last, mark.Unknown},
 		{"a torn mark", "echo '{\"mark' > node/mark", last, mark.Unknown},
@@ -36,7 +40,7 @@ func TestWhatTheMarkNotices(t *testing.T) {
 			run := func(command string) error { return exec.Command("sh", "-c", "cd \"$0\" && "+command, root).Run() }
 			k := mark.Keeper{Dir: filepath.Join(root, "node"), Exact: exact}
 			// Files' times move only with the kernel's tick.
-			err := errors.Join(run("mkdir node"), k.Note(old), run("cp -pR node backup && sleep 0.02"), k.Note(last), run(tc.command))
+			err := errors.Join(run("mkdir node"), k.Note(old, 8), run("cp -pR node backup && sleep 0.02"), k.Note(last, 8), run(tc.command))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -48,5 +52,35 @@ func TestWhatTheMarkNotices(t *testing.T) {
 				t.Errorf("%s (exact: %v): found %d, want %d", tc.name, exact, got, want)
 			}
 		}
+	}
+}
+
+func TestTheWindowsFilesAreMarkedToo(t *testing.T) {
+	t.Setenv(disk.MemoDirVariable, t.TempDir())
+	const present = 1 << 40
+	k, log := mark.Keeper{Dir: t.TempDir()}, lengths{}
+	for epoch := range uint64(50) {
+		log[present-20+epoch] = 1 << 33
+	}
+	if err := k.Note(log, present); err != nil || mark.Check(k.Dir, log) != mark.Unknown {
+		t.Fatalf("found %d (%v)", mark.Check(k.Dir, log), err)
+	}
+	if log[present+9]--; mark.Check(k.Dir, log) != mark.Restored {
+		t.Error("a short file goes unnoticed")
+	}
+}
+
+// The folder stays as it was, as a snapshot of its disk would, while the node runs on in a copy.
+func TestASnapshotIsNoticedUnlessTheMachineWasRebooted(t *testing.T) {
+	t.Setenv(disk.MemoDirVariable, t.TempDir())
+	snapshot, later, log := mark.Keeper{Dir: t.TempDir()}, mark.Keeper{Dir: t.TempDir()}, lengths{5: 100}
+	if err := errors.Join(snapshot.Note(log, 6), os.CopyFS(later.Dir, os.DirFS(snapshot.Dir)), later.Note(lengths{5: 200}, 6)); err != nil {
+		t.Fatal(err)
+	}
+	if got := mark.Check(snapshot.Dir, log); got != mark.Restored {
+		t.Errorf("found %d", got)
+	}
+	if t.Setenv(disk.MemoDirVariable, t.TempDir()); mark.Check(snapshot.Dir, log) != mark.Rebooted {
+		t.Errorf("after a reboot, found %d", mark.Check(snapshot.Dir, log))
 	}
 }

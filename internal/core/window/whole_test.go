@@ -1,0 +1,140 @@
+package window
+
+import (
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+)
+
+// townWithAReport has had it for so long that only the window does.
+func townWithAReport(t *testing.T, peers int) *town {
+	w := newTown(t, peers, 50)
+	for _, h := range w.houses {
+		h.store.MarkNew()
+	}
+	w.file(w.net.Report(item, 1, 1))
+	w.passEpochs(10)
+	return w
+}
+
+func (w *town) keepers(choice int) []roster.ID {
+	return w.net.Layout.Members(w.net.Assign(item).Committee(choice))
+}
+
+func (w *town) wipeKeepers(choices ...int) {
+	for _, choice := range choices {
+		for _, id := range w.keepers(choice) {
+			w.wipe(int(id))
+		}
+	}
+	w.passEpochs(2)
+}
+
+func (h *house) snapshot() *rulestest.Log {
+	copied := new(rulestest.Log)
+	rulestest.Must(h.log.Replay(func(epoch uint64, _ int64, record []byte) { rulestest.Must(copied.Append(epoch, record)) }))
+	copied.Sync()
+	return copied
+}
+
+func (w *town) reboot(houses ...*house) {
+	for _, h := range houses {
+		w.start(h, false)
+		h.store.Doubt()
+		w.seat(h, h.store)
+	}
+}
+
+// signers returns how many of the item's home would sign its count, and fails if one would sign another than this.
+func (w *town) signers(count int) (n int) {
+	w.Helper()
+	for _, id := range w.keepers(0) {
+		if h := w.houses[id]; !h.down && h.CaughtUp() && h.HasAll(item, w.epoch()) {
+			if reports, _ := h.Counting(item, w.epoch()); len(reports) != count {
+				w.Fatalf("peer %d would sign a count of %d, and not %d", id, len(reports), count)
+			}
+			n++
+		}
+	}
+	return n
+}
+
+func TestKeepersThatHaveAllLostAReportSignNothingWhileItCounts(t *testing.T) {
+	for peers, choices := range map[int][]int{7: {0}, 72: {0, 1}} {
+		w := townWithAReport(t, peers)
+		w.wipeKeepers(choices...)
+		for range 2 {
+			w.needCaughtUp(true, int(w.keepers(0)[0]))
+			w.signers(1)
+			w.restartAll()
+			w.passEpochs(10)
+		}
+		if w.passEpochs(31); w.signers(0) != len(w.keepers(0)) {
+			t.Errorf("among %d, only %d sign once the window has passed", peers, w.signers(0))
+		}
+	}
+}
+
+func TestNewKeepersSignNothingOfWhatAllOldOnesHaveLost(t *testing.T) {
+	if knownbug.Open(t, "H16", `would sign a count of 0`) {
+		return
+	}
+	w := townWithAReport(t, 72)
+	w.wipeKeepers(0, 1)
+	w.change()
+	w.passEpochs(2)
+	w.signers(1)
+}
+
+func TestAHomeAndItsTwinMayLoseTheirDisksInTurn(t *testing.T) {
+	w := townWithAReport(t, 72)
+	for _, choice := range []int{0, 1, 0} {
+		if w.wipeKeepers(choice); w.signers(1) != len(w.keepers(0)) {
+			t.Fatalf("only %d sign", w.signers(1))
+		}
+	}
+}
+
+// Four of seven save a report. Three of those stop, and the fourth is rebooted from a snapshot.
+func TestARebootedKeeperDoesNotVouchForItself(t *testing.T) {
+	w := townWithAReport(t, 7)
+	snapshot := w.houses[3].snapshot()
+	w.stop(4, 5, 6)
+	w.houses[0].fresh[w.epoch()] = append(w.houses[0].fresh[w.epoch()], w.net.Report(item, 2, w.epoch()))
+	w.passEpochs(3)
+	w.stop(0, 1, 2)
+	w.houses[3].log = snapshot
+	w.reboot(w.houses[3])
+	for _, h := range w.houses[4:] {
+		w.start(h, false)
+	}
+	w.passEpochs(10)
+	w.signers(2)
+	w.reboot(w.houses...)
+	if w.pass(5 * time.Second); w.signers(2) != 7 {
+		t.Errorf("with all back from a power cut, only %d sign", w.signers(2))
+	}
+}
+
+func TestKeepersThatAreAllRebootedFromSnapshotsSignNoLowCount(t *testing.T) {
+	if knownbug.Open(t, "P5", `would sign a count of 1`) {
+		return
+	}
+	w := townWithAReport(t, 7)
+	var restores []func()
+	for _, h := range w.houses {
+		snapshot := h.snapshot()
+		restores = append(restores, func() { h.log = snapshot })
+	}
+	w.file(w.net.Report(item, 2, w.epoch()))
+	w.passEpochs(3)
+	for _, restore := range restores {
+		restore()
+	}
+	w.reboot(w.houses...)
+	w.passEpochs(10)
+	w.signers(2)
+}
