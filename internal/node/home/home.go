@@ -17,6 +17,8 @@
 package home
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -79,7 +81,7 @@ func (h *Home) read() (err error) {
 	return h.claimData()
 }
 
-// networkMark begins the name of the file that says whose data a folder has. It holds the key of the member that last wrote there, if any.
+// networkMark begins the name of the file that says whose data a folder has. It holds the key and the id of the member that last wrote there, if any.
 const networkMark = "network-"
 
 // claimData refuses another network's data. What is in it is believed without a check, since the node wrote it.
@@ -111,9 +113,6 @@ func CheckData(dir string, g *genesis.Genesis, self roster.Member, latest *roste
 	if _, err := h.checkNetwork(); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	if self.Key == (sig.PublicKey{}) {
-		return nil
-	}
 	_, err := h.checkWriter(self, latest)
 	return err
 }
@@ -123,24 +122,37 @@ func (h *Home) markPath() string {
 }
 
 // ClaimDataAs refuses the data of another member, as on a cloned machine: its reports and receipts would pass for this one's.
-// A mark that is empty or damaged, or whose key has left the roster, names nobody.
+// A mark that is empty or damaged, or whose member has left the roster, names nobody. A follower's self is zero.
 func (h *Home) ClaimDataAs(self roster.Member, latest *roster.Roster) error {
-	if marked, err := h.checkWriter(self, latest); err != nil || marked {
+	if marked, err := h.checkWriter(self, latest); err != nil || marked || self.Key == (sig.PublicKey{}) {
 		return err
 	}
-	_ = disk.Write(h.markPath(), self.Key[:], disk.Public) // A node with a full disk still starts, and says so.
+	_ = disk.Write(h.markPath(), writerMark(self), disk.Public) // A node with a full disk still starts, and says so.
 	return nil
 }
 
+func writerMark(m roster.Member) []byte { return binary.BigEndian.AppendUint32(m.Key[:], uint32(m.ID)) }
+
+// checkWriter goes by the key, which stays when a dropped member returns, or else by the id, which stays when the key is replaced.
 func (h *Home) checkWriter(self roster.Member, latest *roster.Roster) (marked bool, err error) {
-	var writer sig.PublicKey
-	if mark, err := disk.Read(h.markPath(), int64(len(writer))); err == nil {
-		copy(writer[:], mark)
+	var key, none sig.PublicKey
+	own := writerMark(self)
+	mark, _ := disk.Read(h.markPath(), int64(len(own))) // One that cannot be read names nobody.
+	copy(key[:], mark)
+	writer, enrolled := latest.Find(key)
+	if !enrolled && len(mark) == len(own) {
+		writer = roster.ID(binary.BigEndian.Uint32(mark[len(key):]))
+		_, enrolled = latest.Key(writer)
 	}
-	if id, found := latest.Find(writer); found && id != self.ID && writer != self.Key && writer != (sig.PublicKey{}) {
-		return false, fmt.Errorf("%s is peer %d's, and this is peer %d; move it away, and the node will catch up by itself", h.DataDir(), id, self.ID)
+	this := fmt.Sprint("peer ", self.ID)
+	isOwn := writer == self.ID || key == self.Key
+	if self.Key == none {
+		this, isOwn = "a follower", HasKey(h.Dir) // A member may follow for a time.
 	}
-	return writer == self.Key, nil
+	if enrolled && key != none && !isOwn {
+		return false, fmt.Errorf("%s is peer %d's, and this is %s; move it away, and the node will catch up by itself", h.DataDir(), writer, this)
+	}
+	return bytes.Equal(mark, own), nil
 }
 
 // unusedMark names the file that has a key with which no member has yet run. Without it, an empty log may be a lost one.
@@ -155,13 +167,24 @@ func WriteFirstKey(dir string, key *sig.PrivateKey) error {
 }
 
 func markUnused(dir string, key *sig.PrivateKey) error {
-	return disk.Write(filepath.Join(dir, unusedMark), []byte(key.Public().String()), disk.Secret)
+	text, _ := unusedText(dir, key) // Without an identity the folder passes for used.
+	return disk.Write(filepath.Join(dir, unusedMark), []byte(text), disk.Secret)
+}
+
+// unusedText names the key's very file, since a member may have run with it after a backup was made.
+func unusedText(dir string, key *sig.PrivateKey) (string, error) {
+	identity, err := disk.Identity(KeyPath(dir, key.Public()))
+	return key.Public().String() + " " + identity, err
 }
 
 // Unused says whether no member has yet run with any of the folder's keys. One that has been put there since the mark may be from a backup.
 func (h *Home) Unused() bool {
 	marked, err := disk.Read(filepath.Join(h.Dir, unusedMark), maxSmallFile)
-	return err == nil && len(h.Keys) == 1 && h.Keys[0].Public().String() == string(marked)
+	if err != nil || len(h.Keys) != 1 {
+		return false
+	}
+	text, err := unusedText(h.Dir, h.Keys[0])
+	return err == nil && text == string(marked)
 }
 
 // MarkUsed must come before a member signs anything.
@@ -185,7 +208,7 @@ func (h *Home) Close() error { return h.lock.Close() }
 // Lock takes the lock of a folder, which the kernel drops when its process dies, so that a crash
 // leaves nothing to clean up.
 func Lock(dir string) (*os.File, error) {
-	f, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_RDWR|os.O_CREATE, disk.Secret)
+	f, err := disk.OpenOrMake(filepath.Join(dir, "lock"), os.O_RDWR)
 	if err != nil {
 		return nil, err
 	}

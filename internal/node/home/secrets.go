@@ -6,10 +6,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
-	"slices"
 
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/disk"
@@ -36,9 +33,8 @@ func ReadKeys(dir string) ([]*sig.PrivateKey, error) {
 
 // HasKey says whether dir has a key's file, sound or not. What an interrupted write has left is none.
 func HasKey(dir string) bool {
-	entries, err := os.ReadDir(filepath.Join(dir, "keys"))
-	return err != nil && !errors.Is(err, fs.ErrNotExist) ||
-		slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return filepath.Ext(e.Name()) == ".key" })
+	names, err := disk.Names(filepath.Join(dir, "keys"), ".key")
+	return err != nil || len(names) > 0
 }
 
 // KeyPath returns where dir keeps the private half of key.
@@ -105,16 +101,13 @@ func decodePEM(data []byte, blockType string) ([]byte, error) {
 
 // loadAll decodes, in order of name, each file in dir with this extension.
 func loadAll[T any](dir, extension string, decode func([]byte) (T, error)) ([]T, error) {
-	entries, err := os.ReadDir(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	names, err := disk.Names(dir, extension)
+	if err != nil {
 		return nil, err
 	}
 	var all []T
-	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) != extension {
-			continue
-		}
-		value, err := disk.Load(filepath.Join(dir, entry.Name()), maxSmallFile, decode)
+	for _, name := range names {
+		value, err := disk.Load(filepath.Join(dir, name), maxSmallFile, decode)
 		if err != nil {
 			return nil, err
 		}

@@ -174,7 +174,7 @@ func (k *Keeper) open() error {
 	if k.file != nil {
 		return nil
 	}
-	f, err := os.OpenFile(filepath.Join(k.Dir, FileName), os.O_WRONLY|os.O_CREATE|unix.O_NONBLOCK, disk.Secret)
+	f, err := disk.OpenOrMake(filepath.Join(k.Dir, FileName), os.O_WRONLY|unix.O_NONBLOCK)
 	if err != nil {
 		return err
 	}

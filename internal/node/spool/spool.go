@@ -148,10 +148,10 @@ func (s *Spool) flush() error {
 }
 
 func (s *Spool) write(lines []byte) (written int, err error) {
-	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+	if err := disk.MakeSecretDir(s.dir); err != nil {
 		return 0, err
 	}
-	file, err := os.OpenFile(s.path(s.open), os.O_WRONLY|os.O_APPEND|os.O_CREATE, disk.Secret)
+	file, err := disk.OpenOrMake(s.path(s.open), os.O_WRONLY|os.O_APPEND)
 	if err != nil {
 		return 0, err
 	}

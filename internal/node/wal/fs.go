@@ -63,16 +63,16 @@ func (d osFS) List() ([]string, error) {
 }
 
 // open waits out a lack of descriptors, since an error would fail the log for good.
-func open(path string, flag int) (f *os.File, err error) {
+func open(try func() (*os.File, error)) (f *os.File, err error) {
 	err = disk.Patiently(func() error {
-		f, err = os.OpenFile(path, flag, disk.Secret)
+		f, err = try()
 		return err
 	})
 	return f, err
 }
 
 func (d osFS) Open(name string) (File, error) {
-	f, err := open(filepath.Join(string(d), name), os.O_RDWR|os.O_CREATE)
+	f, err := open(func() (*os.File, error) { return disk.OpenOrMake(filepath.Join(string(d), name), os.O_RDWR) })
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +92,7 @@ func (d osFS) Rename(from, to string) error {
 }
 
 func (d osFS) SyncDir() error {
-	f, err := open(string(d), os.O_RDONLY)
+	f, err := open(func() (*os.File, error) { return os.Open(string(d)) })
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,8 @@ import (
 	"hash/crc32"
 	"io"
 	"syscall"
+
+	"github.com/samber/lo/parallel"
 )
 
 const scanBufferBytes = 64 << 10
@@ -24,6 +26,9 @@ func (l *Log) Replay(visit func(epoch uint64, offset int64, record []byte)) (dam
 	defer l.disk.Unlock()
 	if l.failed != errNotReplayed {
 		return false, errors.New("wal: Replay must be called once, first")
+	}
+	if err := l.trustOnlyTheDisk(); err != nil {
+		return false, l.fail(err)
 	}
 	damaged = l.damaged
 	for _, s := range l.segments {
@@ -42,15 +47,15 @@ func (l *Log) Replay(visit func(epoch uint64, offset int64, record []byte)) (dam
 	return damaged, nil
 }
 
+// trustOnlyTheDisk syncs and evicts the files, all at once, as a window has dozens and clients are waiting.
+//
+// A killed process leaves writes in the kernel that it never synced. And after a failed sync,
+// in any earlier process, the kernel shows bytes that it will never write, and syncs succeed.
+func (l *Log) trustOnlyTheDisk() error {
+	return errors.Join(parallel.Map(l.segments, func(s *segment, _ int) error { return errors.Join(s.file.Sync(), s.file.Evict()) })...)
+}
+
 func (s *segment) replay(visit func(uint64, int64, []byte)) (damaged bool, err error) {
-	// A killed process leaves writes in the kernel that it never synced. And after a failed sync,
-	// in any earlier process, the kernel shows bytes that it will never write, and syncs succeed.
-	if err := s.file.Sync(); err != nil {
-		return false, err
-	}
-	if err := s.file.Evict(); err != nil {
-		return false, err
-	}
 	for sc := newScanner(s); sc.at < s.synced; {
 		start := sc.at
 		record, err := sc.next()
