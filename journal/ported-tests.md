@@ -116,3 +116,4 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | the liars of both `hidden_lock_test.go`, and of `service.meeting.hurried` | a lying authority stops no version | Their ballots now name the epoch, and their proposals the draft, or they would be ignored. Nothing else has changed | not yet read |
 | `rules.TestAProofIsHeardWithinTheWindow`, a case in `update_test.go`, and the prover's transcript `unheard` | no proof or entry is over two epochs old | That is the loss L130 a2. The bound is now `MaxLate`, and `TestLiarsCannotListALapsedItemAgain` guards against replays | not yet read |
 | `pleas.TestOthersPleasAreKeptUntilTheyHaveNoVoice` | a former member's plea and a damaged file are deleted | `TestOthersPleasCountUntilTheyHaveNoVoiceAndAreKeptForTheirReturn`. Deleting that plea was bug B3. It must now stay, not count, and be handed back; the damaged file must still go | not yet read |
+| `inquiry`: the transcript `tally`, and `TestATallyThatAnswersCannotCarrySaysSo` | how a count follows from the answers | As named, with the same results. The fallbacks now answer too, as real ones do | not yet read |

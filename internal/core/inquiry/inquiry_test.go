@@ -35,7 +35,9 @@ type stage struct {
 func TestTranscripts(t *testing.T) {
 	transcript.Run(t, func() transcript.Verbs {
 		s := &stage{}
-		return s.Begin(0, s, transcript.Verbs{"answer": s.answer, "ask": func(c *transcript.Command) {
+		return s.Begin(0, s, transcript.Verbs{"answer": s.answer, "fallbacks": func(c *transcript.Command) {
+			s.hearFallbacks(network, c.Ints("1")...)
+		}, "ask": func(c *transcript.Command) {
 			c.Printf("%d questions go out", len(s.ask()))
 		}})
 	})
@@ -75,6 +77,16 @@ func (s *stage) answer(c *transcript.Command) {
 		m := wire.Message{Kind: wire.Answer, Period: network.Period(s.Now.Epoch), Body: a.Pack()}.Along(seat, member, s.Seat.Self)
 		if _, honest := s.inquiries.TakeAnswer(s.Now, network.Version, m); !honest {
 			c.Printf("seat %d's answer is false", seat)
+		}
+	}
+}
+
+// hearFallbacks has all members of some fallbacks say that they have no report.
+func (s *stage) hearFallbacks(n *rulestest.Network, choices ...int) {
+	m := wire.Message{Kind: wire.Answer, Period: n.Period(s.Now.Epoch), Body: inquiry.Answer{Question: inquiry.Question{Nonce: s.nonce, Item: item}}.Pack()}
+	for _, choice := range choices {
+		for seat, member := range n.Layout.Members(n.Assign(item).Committee(choice)) {
+			s.inquiries.TakeAnswer(s.Now, n.Version, m.Along(seat, member, 0))
 		}
 	}
 }
@@ -130,6 +142,7 @@ func TestATallyThatAnswersCannotCarrySaysSo(t *testing.T) {
 	const holders = 9000
 	large := rulestest.New(10_000)
 	s := asking(large)
+	s.hearFallbacks(large, 1, 2, 3, 4, 5)
 	reports := large.Reports(item, params.MaxAnswerReports, s.Now.Epoch)
 	for seat := range large.Layout.Size(large.Assign(item).Home) {
 		if seat%10 == 0 {

@@ -61,6 +61,9 @@ func (m *Member) TakeQuestion(now role.Moment, from flow.Sender, came wire.Messa
 		out = m.show(q, holders)
 	}
 	atHome := m.seat.Rules.Assign(q.Item).Home == m.seat.Committee()
+	if q.atEnd && !atHome && len(out) == 0 && m.CaughtUp(came.Epoch) { // Silence would look like a cut.
+		out = append(out, came.Reply(wire.Answer, inquiry.Answer{Question: asked}.Pack()))
+	}
 	if atHome && m.maySign(came.Epoch) && m.questions.rolling.Len()+m.questions.fetching.Len() < maxWaitingQuestions {
 		m.questions.rolling.Push(q)
 		m.questions.uncalled = true

@@ -186,3 +186,20 @@ func TestAHolderThatIsCutOffTakesNoFallbacksReceipt(t *testing.T) {
 	w.await("the receipt", 10*time.Second, func() bool { return w.saved(item, holder) })
 	w.wantHolder(asker, item, 2, holder)
 }
+
+// Nobody lies. The twin saves a report that cannot reach the home, and is then cut off with its holder.
+func TestATallyHasAReportThatOnlyAnUnreachableFallbackSaved(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item := w.claimAt(0)
+	twin := w.Layout.Members(w.Assign(item).Committee(1))
+	holder, asker := twin[0], w.others(1, twin)[0]
+	w.Drop(scene.Reports, scene.Not(scene.For(twin...)))
+	w.deliver(item, holder)
+	w.await("the receipt", w.Genesis.Epoch, func() bool { return w.saved(item, holder) })
+	w.parted = func(a, b roster.ID) bool { return slices.Contains(twin, a) != slices.Contains(twin, b) }
+	w.relink()
+	w.LiftAll()
+	w.run(5 * time.Second)
+	w.ask(asker, item, 1)
+	w.wantNoLowCount(asker, nil)
+}
