@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/mail/copies"
 	"tallyfold.org/tallyfold/internal/mail/judge"
@@ -114,6 +116,23 @@ func (n *node) drawMembers() (members []remember.Ask, peers int) {
 		}
 	}
 	return members, inForce.Len()
+}
+
+// distrustLeavers is for a version that may have come late. If over a sixth of the keys leave with it, they and a third of liars may since have listed anything.
+func (n *node) distrustLeavers(r *roster.Roster) {
+	standing, _ := n.driver.Standing()
+	before := n.Chain().Version(r.Version - 1)
+	if before == nil || standing.Epoch < r.FromEpoch {
+		return
+	}
+	left := lo.CountBy(before.IDs(), func(id roster.ID) bool {
+		key, _ := before.Key(id)
+		next, _ := r.Key(id)
+		return next != key
+	})
+	if 6*left > before.Len() {
+		n.local.Past.Retract(n.home.Genesis.StartOf(max(1, rules.Before(r.FromEpoch, rules.Window))))
+	}
 }
 
 // unansweringMembers is [remember.Network.Unanswering].

@@ -181,6 +181,10 @@ func (f *follower) hold() (held map[evidence.Item]uint32, missed int) {
 func (f *follower) epoch() time.Duration { return f.startOf(2).Sub(f.startOf(1)) }
 
 func (f *follower) poll() {
+	if err := f.retract(); err != nil && !f.failing {
+		f.failing = true
+		f.log.Warn("past listings that expelled members may have forged cannot be deleted; free some space", "error", err)
+	}
 	f.makeRoom() // For the notes that are fetched.
 	held, missed := f.hold()
 	if len(held) == 0 && missed == 0 {

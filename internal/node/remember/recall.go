@@ -2,6 +2,7 @@ package remember
 
 import (
 	"errors"
+	"math"
 	"os"
 	"sync/atomic"
 	"time"
@@ -19,7 +20,10 @@ const (
 // Unless it says whole, some file was not read or a fetch has yet to settle it, and there may be a note, or a later one.
 func (s *Store) Search(item evidence.Item, now time.Time) (age time.Duration, ok, whole bool) {
 	hash := hashOf(item)
-	lacks := s.lacks(hash, now) // A note is taken before its gap is called filled.
+	s.mu.RLock()
+	trustedUntil := s.trustedUntil
+	s.mu.RUnlock()
+	lacks := trustedUntil < math.MaxUint32 || s.lacks(hash, now) // A note is taken before its gap is called filled.
 	var unnoted uint32
 	if f := s.follower.Load(); f != nil { // It is read first, as it is noted before it is let go.
 		if unnoted = f.unnoted(item); unnoted > 0 && !f.stands(item, unnoted) {
@@ -27,7 +31,9 @@ func (s *Store) Search(item evidence.Item, now time.Time) (age time.Duration, ok
 		}
 	}
 	at, whole := s.latest(hash, now)
-	at, whole = max(at, unnoted), whole && !lacks
+	if at, whole = max(at, unnoted), whole && !lacks; at >= trustedUntil {
+		return 0, false, false
+	}
 	if age = now.Sub(time.Unix(int64(at), 0)); at == 0 || age > MaxAge {
 		return 0, false, whole
 	}
