@@ -243,7 +243,7 @@ func (k *Keeper) takePage(now role.Moment, p *partner, in *wire.Reader) ([]wire.
 		if k.caughtUp {
 			p.askAt = now.Mono + min(params.CompareEvery, untilSettled)
 		}
-	} else if rest := k.restAfter(reports, len(kept)); rest > 0 {
+	} else if rest := k.restAfter(reports, len(kept)); rest > 0 && !k.hurries(now) {
 		p.askAt = now.Mono + rest
 	} else if askedAt == p.askedAt {
 		ask, asking := k.ask(now, p)
@@ -264,6 +264,13 @@ func (k *Keeper) restAfter(page []evidence.Report, news int) time.Duration {
 		return 0
 	}
 	return each * time.Duration(len(page))
+}
+
+// hurries says whether to do without a rest. While tallies wait for the keeper and its machine has time, it takes only one in eight.
+func (k *Keeper) hurries(now role.Moment) bool {
+	v := k.seat.Rules
+	inForce := v.Roster.FromEpoch <= now.Epoch && (len(v.Later) == 0 || v.Later[0].FromEpoch > now.Epoch)
+	return !k.caughtUp && inForce && now.Tempo < 2 && k.random.IntN(8) > 0
 }
 
 // advance notes that a partner has sent a shelf up to a place, and where that ends.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -137,4 +138,20 @@ func TestKeepersThatAreAllRebootedFromSnapshotsSignNoLowCount(t *testing.T) {
 	w.reboot(w.houses...)
 	w.passEpochs(10)
 	w.signers(2)
+}
+
+// A wiped holder has signed a claim again, and each keeper has another signature of it. So their sums never agree.
+func TestShelvesThatHardlyDifferHoldUpNoRestart(t *testing.T) {
+	const pages = 24
+	w := newTown(t, 7, 50)
+	for i := range pages * params.PageReports {
+		w.file(w.net.Report(rulestest.Item(2+i), 0, w.epoch()))
+	}
+	w.passEpochs(3)
+	w.restartAll()
+	for _, h := range w.houses {
+		h.store.changed[0].entries[0].term += uint64(h.id)
+	}
+	w.pass(pages / 2 * time.Second)
+	w.needCaughtUp(true, 0, 1, 2, 3, 4, 5, 6)
 }
