@@ -53,6 +53,9 @@ func TestWaitSavedAnswersInTimeWhileTheDiskHangs(t *testing.T) {
 	if status, err := tr.client(0).Status(t.Context()); err != nil || status.Cause == nil || status.Cause.Topic != "disk" {
 		t.Errorf("the cause that it gives is %+v, %v", status.Cause, err)
 	}
+	if tr.client(0).Ready(t.Context()) == nil {
+		t.Error("it is ready")
+	}
 }
 
 // undeletingDisk is a real one whose removals wait until relief is closed.

@@ -6,6 +6,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/member"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -80,13 +81,22 @@ func (p *Peer) noteUpdate(made time.Time) {
 // noteCaughtUp makes no note while the member is unconfirmed, so that a restart does not end its doubt.
 func (p *Peer) noteCaughtUp(t *term) {
 	epoch := p.feed.Standing.Epoch
-	if t.version() == 1 && p.current && !p.memory.late && p.memory.restored.Epoch == 0 {
-		p.window.MarkNew()
-	}
+	p.noteFounding(t.rules.Roster)
 	if t.kept = t.kept || t.member.Batches.Complete; t.kept && epoch > t.notedIn && !t.member.Unconfirmed() {
 		if _, ok := p.disk.Append(wire.Message{Kind: caughtUpNote, Period: t.rules.Period(epoch)}); ok {
 			t.notedIn = epoch
 			p.memory.takeNote(epoch)
 		}
+	}
+}
+
+// noteFounding tells the window if it is empty because nothing came before this start. Newcomers that never meet the old members cannot know that.
+func (p *Peer) noteFounding(r *roster.Roster) {
+	switch {
+	case !p.current || p.memory.late || p.memory.restored.Epoch != 0:
+	case p.cfg.FirstStart && r.Records == [32]byte{} && int(r.NextID) == r.Len(): // It has only been reseeded.
+		p.window.MarkWhole()
+	case r.Version == 1:
+		p.window.MarkNew()
 	}
 }

@@ -35,3 +35,20 @@ func restoreAllAcrossAVersion(t *testing.T, windowSeconds, watchedEpochs int) {
 		w.run(10 * time.Second)
 	}
 }
+
+func TestFoundersThatStartAfterTwoReseedsNeedNotWaitForTheLast(t *testing.T) {
+	w := emptyTown(t, 7, 20*time.Second, func(s *roster.Sizes) { s.Window.Seconds = 3600 })
+	second := w.Next(3, func(*roster.Draft) {})
+	third := second.Next(6, func(*roster.Draft) {})
+	for _, p := range w.peers {
+		p.rosters = []*roster.Roster{w.Roster, second.Roster, third.Roster}
+	}
+	w.runInto(30, 0)
+	w.restart(0, 1, 2, 3, 4, 5)
+	w.runInto(36, 0)
+	item := w.claimAt(0)
+	w.save(item, 0)
+	if got := w.tally(1, item, w.epoch()); !got.Majority || got.Count != 1 {
+		t.Errorf("the members signed %v", townCounts(got, nil))
+	}
+}

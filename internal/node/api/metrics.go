@@ -33,7 +33,7 @@ func (s *server) metrics(*http.Request) (any, error) {
 	add("gauge", "tallied_reports", "Others' reports that it keeps as a member.", status.TalliedReports)
 	add("gauge", "catching_up", "1 while, as a member, it signs no count.", bit(status.CatchingUp))
 	add("gauge", "log_damaged", "1 if its log was found damaged.", bit(status.LogDamaged))
-	add("gauge", "disk_failed", "1 if its disk has failed.", bit(status.DiskError != ""))
+	add("gauge", "disk_failed", "1 if its disk has failed, or hangs.", bit(status.DiskError != "" || status.Cause != nil && status.Cause.Topic == "disk"))
 	add("gauge", "update_lag_seconds", "How late the newest update came by this node's clock; negative if that is slow.", float64(status.UpdateLagMS)/1000)
 	add("gauge", "round_trip_seconds", "The median over its neighbours.", float64(status.RoundTripMS)/1000)
 	queueMetrics(&text, status.Queues)

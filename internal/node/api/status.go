@@ -113,6 +113,8 @@ func (s *server) ready(*http.Request) (any, error) {
 		return nil, refuse(http.StatusServiceUnavailable, "this node is stale: %s", status.Why)
 	case status.DiskError != "":
 		return nil, refuse(http.StatusServiceUnavailable, "this node's disk has failed: %s", status.DiskError)
+	case status.Cause != nil:
+		return nil, refuse(http.StatusServiceUnavailable, "%s", status.Cause.Found)
 	case status.CatchingUp:
 		return nil, refuse(http.StatusServiceUnavailable, "this node is still catching up with its committee")
 	case past != nil:
