@@ -1,10 +1,11 @@
-# The silence of members that lacked past listings was taken for a denial (B10, N17, U43)
+# The silence of members that lacked past listings was taken for a denial (B10, J6, N17, U43)
 
 **Found by** models that tested restores, and the journal's suspects, on real processes. They had not written the code. N17 was a known issue.
 
 **How it showed.**
 
 - B10: five of seven were restored from backups, and denied a listing that the other two remembered.
+- J6: after an outage, ten newcomers denied a listing that all five founders remembered.
 - N17: after 30 s, mail was told `not_popular` of a listing that only absent members had.
 - U43: with a summary lost everywhere and one member down, a wiped node gave no verdict until that one was back.
 

@@ -98,19 +98,22 @@ func (k *Keeper) vouches(p *partner) bool { return k.isLevel(p) && p.word&isWhol
 
 // enough says whether the keeper is level with all its mates, or with so many that have lost nothing that one is in every majority.
 // The keeper may be one of those. Until the version begins, a newcomer that has yet to catch up is left out: it has nothing, and has signed for nothing.
+// After that, one is left out if this is its first start, and the keeper is level with it.
 func (k *Keeper) enough(now role.Moment, mates []*partner) bool {
 	size, whole := 0, 0
-	weigh := func(id roster.ID, vouches bool) {
-		if previous := k.seat.Rules.Previous; vouches || now.Epoch >= k.seat.Rules.Roster.FromEpoch || previous == nil || id < previous.NextID {
+	weigh := func(id roster.ID, vouches, lostNothing bool) {
+		previous := k.seat.Rules.Previous
+		early := now.Epoch < k.seat.Rules.Roster.FromEpoch && previous != nil && id >= previous.NextID
+		if vouches || !early && !lostNothing {
 			size++
 		}
 		if vouches {
 			whole++
 		}
 	}
-	weigh(k.seat.Self, k.store.whole)
+	weigh(k.seat.Self, k.store.whole, k.store.FirstStart)
 	for _, p := range mates {
-		weigh(p.id, k.vouches(p))
+		weigh(p.id, k.vouches(p), k.isLevel(p) && p.word&firstStart != 0)
 	}
 	return whole > 0 && 2*whole >= size || lo.CountBy(mates, k.isLevel) == len(mates)
 }

@@ -32,6 +32,7 @@ const (
 	isWhole = 1 << iota
 	hasMore // changes than the page names
 	hasPast
+	firstStart
 )
 
 type partner struct {
@@ -196,6 +197,9 @@ func (k *Keeper) answer(p *partner, in *wire.Reader) ([]wire.Message, params.Wor
 	}
 	if k.store.hasPast(k.store.oldest) {
 		word |= hasPast
+	}
+	if k.store.FirstStart {
+		word |= firstStart
 	}
 	for _, on := range changed {
 		parts, since = appendNumbers(parts, on.epoch, 0, uint64(len(on.entries)), 0), on.change

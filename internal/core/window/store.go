@@ -27,6 +27,8 @@ const segments = 24
 type Store struct {
 	genesis *genesis.Genesis
 	journal
+	// FirstStart says that the peer has never run before, and so has all that it has ever signed for.
+	FirstStart bool
 	// run names the order of the shelves' entries, which is another after each start or shedding.
 	run uint64
 	// reach is the window in epochs, and oldest the first epoch whose count can be asked for.

@@ -155,3 +155,19 @@ func TestShelvesThatHardlyDifferHoldUpNoRestart(t *testing.T) {
 	w.pass(pages / 2 * time.Second)
 	w.needCaughtUp(true, 0, 1, 2, 3, 4, 5, 6)
 }
+
+// Five of eleven are whole, five start for the first time or have lost their disks, and one is away.
+func TestNewcomersThatStartLateWaitForNoOtherNewcomer(t *testing.T) {
+	for first, want := range map[bool]int{true: 10, false: 0} {
+		w := townWithAReport(t, 11)
+		w.restartAll()
+		w.wipe(5, 6, 7, 8, 9)
+		for _, h := range w.houses[5:] {
+			h.store.FirstStart = first
+		}
+		w.stop(10)
+		if w.passEpochs(1); w.signers(1) != want {
+			t.Errorf("first start: %v; %d sign", first, w.signers(1))
+		}
+	}
+}
