@@ -21,8 +21,9 @@ type SpamReport struct {
 // SpamReceipt answers POST /v1/mail/spam.
 type SpamReceipt struct {
 	Standing
-	Status string `json:"status" enum:"taken,known,allowed,uncounted" doc:"Nothing is reported of mail that is from a known sender, is allowed, or has no keys."`
-	Keys   []Hex  `json:"keys,omitempty" doc:"Those that were reported."`
+	Status    string `json:"status" enum:"taken,known,allowed,uncounted" doc:"Nothing is reported of mail that is from a known sender, is allowed, or has no keys."`
+	Keys      []Hex  `json:"keys,omitempty" doc:"Those that were reported."`
+	Unstamped string `json:"unstamped,omitempty" doc:"Why a stamp was refused. Its key then counts only as a claim."`
 }
 
 // ReportSpam returns once the report is on the node's disk. Sending it again does no harm.

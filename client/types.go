@@ -235,6 +235,7 @@ type Status struct {
 	PopularClaims  int               `json:"popular_claims" doc:"How many claims make a listing popular. With fewer it is reported."`
 	SourcesNeeded  int               `json:"sources_needed" doc:"From how many sources a listing's stamps must come."`
 	Schemes        []string          `json:"schemes"`
+	Sources        []string          `json:"sources,omitempty" doc:"The gateways' keys, each at the place that its stamps must name."`
 	SampleRate     float64           `json:"sample_rate" doc:"The share of holders that report."`
 	UpdateLagMS    int64             `json:"update_lag_ms" doc:"By the node's clock, how long after its time the newest update came. Negative if that clock is slow."`
 	RoundTripMS    int64             `json:"round_trip_ms" doc:"The median over its neighbours."`

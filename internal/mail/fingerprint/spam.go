@@ -75,10 +75,9 @@ func (b *body) digestFile(p part) {
 	}
 }
 
-// Unwrapped returns the message that SpamAssassin has made an attachment of its own report, or else raw.
-func Unwrapped(raw []byte) []byte {
-	for b := readBody(raw, new(work)); b.wraps; b = readBody(raw, b.work) { // It may have passed several.
-		raw = b.enclosed
-	}
-	return raw
+// Unwrapped returns the message that SpamAssassin seems to have made an attachment of its own report, if there is one.
+// Any sender can imitate that.
+func Unwrapped(raw []byte) (inner []byte, wraps bool) {
+	b := readBody(raw, new(work))
+	return b.enclosed, b.wraps
 }

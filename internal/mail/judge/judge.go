@@ -69,8 +69,8 @@ func (j *Judge) Judge(n Network, m client.Message, now time.Time) (f client.Find
 			j.Stock.Learn(m.Traits, now)
 		}
 		m.Keys = slices.Concat(m.Keys, asKeys(spam.Own))
-		if f.Hinted() { // The operator may have allowed any key that a header has shown.
-			m.Keys = slices.Concat(m.Keys, asKeys(plan.Header, plan.Body, spam.Hints, spam.Weak))
+		if f.Score > 0 {
+			m.Keys = slices.Concat(m.Keys, hintKeys(plan, spam))
 		}
 	}
 	if kind, ok := j.Allowed.List().Match(m); ok && f.Status != client.Known {
@@ -78,6 +78,11 @@ func (j *Judge) Judge(n Network, m client.Message, now time.Time) (f client.Find
 	}
 	j.record.add(m, asDelivered(m, f), now)
 	return f, unreported
+}
+
+// hintKeys are matched with the allow list, since the operator may have allowed any key that a header has shown.
+func hintKeys(plan Plan, spam SpamPlan) []client.Key {
+	return asKeys(plan.Header, plan.Body, spam.Hints, spam.Weak)
 }
 
 // Observations claims a key even if it has a stamp. Each scheme is counted apart, so a campaign

@@ -81,6 +81,7 @@ func findingOf(v client.Verdict) client.Finding {
 		f.Score = popularScore
 	case v.Remembered != nil && !v.Remembered.Reported:
 		f.Status, f.Score, f.AgeSeconds = client.Remembered, rememberedScore, v.Remembered.AgeSeconds
+		f.Count = 0 // It may be only reported now, and a count would pass for that of a firm listing.
 	case v.Status == client.Reported:
 		f.Score = reportedScore
 	case v.Remembered != nil:

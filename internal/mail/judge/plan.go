@@ -29,7 +29,7 @@ func PlanFor(m client.Message, familiar bool, common *stock.Stock) Plan {
 		keys = m.FamiliarKeys
 	}
 	p := Plan{Trusted: familiar || m.Reply}
-	if len(keys) > 0 {
+	if len(keys) > 0 && !OnlyReturns(m) {
 		p.own = keys[0].Fingerprint
 	}
 	for _, key := range keys {
@@ -49,6 +49,11 @@ func PlanFor(m client.Message, familiar bool, common *stock.Stock) Plan {
 		}
 	}
 	return p
+}
+
+// OnlyReturns says that a message's one copy key is that of a message which it returns, as a short bounce's is.
+func OnlyReturns(m client.Message) bool {
+	return len(m.Keys) == 1 && m.Spared && len(m.Whole) == 0
 }
 
 // addTrait reports one fixed key or none, so that a gateway can stamp it without knowing the stock.

@@ -124,7 +124,7 @@ func (j *Judge) Denounce(r client.SpamReport, now time.Time) (status string, key
 			keys = append(keys, client.Key{Fingerprint: key})
 		}
 	}
-	m.Keys = slices.Concat(m.Keys, keys, asKeys(plan.Own))
+	m.Keys = slices.Concat(m.Keys, keys, asKeys(plan.Own), hintKeys(PlanFor(m, false, &j.Stock), plan))
 	if _, allowed := j.Allowed.List().Match(m); allowed {
 		return client.Allowed, nil
 	}

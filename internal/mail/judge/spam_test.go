@@ -169,3 +169,21 @@ func TestAKnownSendersMailIsNotReportedWhileTheDNSFails(t *testing.T) {
 		}
 	}
 }
+
+func TestAFingerprintFromAHintGoesOnAllowingItsMessage(t *testing.T) {
+	j, m := newJudge(t), message(campaigned, "")
+	hint, _ := j.Judge(listing(t, message(other+"\n"+offer+"hurry", ""), client.Popular), m, time.Now())
+	if err := j.Allowed.Add("fingerprint " + hint.Fingerprint); err != nil || !hint.Hinted() {
+		t.Fatal(hint, err)
+	}
+	f, _ := j.Judge(denounced(t, m, client.Popular), m, time.Now())
+	if status, _ := j.Denounce(client.SpamReport{Message: m}, time.Now()); f.Status != client.Allowed || status != client.Allowed {
+		t.Errorf("it is %+v, and its report %s", f, status)
+	}
+}
+
+func TestAMemoryTakesNoCountFromAListingThatIsOnlyReported(t *testing.T) {
+	if f := findingOf(client.Verdict{Status: client.Reported, Count: 4, Remembered: &client.Memory{}}); f.Count != 0 {
+		t.Errorf("%+v would have mail refused", f)
+	}
+}

@@ -22,29 +22,27 @@ import (
 // Of returns a saved message's keys, its copy key first. It is taken as signed if a signer is given, or its header says so.
 // It fails if that header names a key that the message no longer has.
 func Of(raw []byte, signer string) (keys [][]byte, err error) {
-	saved := Open(raw)
-	sketch := fingerprint.Read(saved.Raw)
-	var sought [][]byte
+	saved, err := Open(raw)
+	if err != nil {
+		return nil, err
+	}
+	sketch, scored := fingerprint.Read(saved.Raw), saved.Verdict().Fingerprint
+	changed := isKey(scored)
 	for _, domain := range saved.signers(signer) {
 		m := signedBy(domain, sketch)
-		keys, sought = append(keys, clearing(m)...), append(sought, soughtFor(m)...)
+		if judge.OnlyReturns(m) {
+			return nil, errors.New("it has too few words of its own, and scores by the message that it returns; clear that, if it is wanted")
+		}
+		keys, changed = append(keys, clearing(m)...), changed && !couldName(m, scored)
 	}
-	scored, _ := hex.DecodeString(saved.Verdict().Fingerprint)
-	if len(scored) == fingerprint.Size && !fingerprint.Outdated(scored) && !slices.ContainsFunc(sought, func(key []byte) bool { return bytes.Equal(key, scored) }) {
-		return nil, fmt.Errorf("it came with the key %x, which this copy does not have: it was changed since, or has another signer; "+
+	if changed {
+		return nil, fmt.Errorf("it came with the key %s, which this copy does not have: it was changed since, or has another signer; "+
 			"give the message as it came, or that fingerprint", scored)
 	}
 	if digest := pyzor.Digest(saved.Raw); !bytes.Equal(digest, inlet.EmptyMail.Fingerprint()) {
 		keys = append(keys, digest)
 	}
 	return lo.UniqBy(keys, func(key []byte) string { return string(key) }), nil
-}
-
-// soughtFor returns every key that a message's header could name.
-func soughtFor(m client.Message) [][]byte {
-	none := new(stock.Stock)
-	plan, spam := judge.PlanFor(m, false, none), judge.SpamPlanFor(m, false, none)
-	return slices.Concat(plan.Marks, plan.Header, plan.Body, judge.PlanFor(m, true, none).Body, spam.Own, spam.Hints, spam.Weak)
 }
 
 // clearing leaves out a message's single links: they never score by themselves, and spam links to the same sites.
@@ -55,6 +53,7 @@ func clearing(m client.Message) (keys [][]byte) {
 	for _, t := range m.Traits {
 		switch scope := fingerprint.ScopeOf(m); {
 		case t.Kind == client.Link || t.Kind == client.File:
+		case t.Kind == client.Passage && !t.Report: // It is of a message that is returned.
 		case len(m.Keys) > 0: // With its copy key cleared, its traits are not looked up. These spare its near copies.
 			keys = append(keys, scope.Reported(t))
 		default:

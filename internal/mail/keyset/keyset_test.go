@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 )
 
 const (
@@ -42,5 +44,39 @@ func TestACopyThatWasChangedAfterItsScanIsNotCleared(t *testing.T) {
 	saved := "X-Tallyfold: popular; fingerprint=" + copyKey("") + "\n" + news + "This message was checked by our gateway.\n"
 	if keys, err := Of([]byte(saved), ""); err == nil || !strings.Contains(err.Error(), copyKey("")) {
 		t.Errorf("got %x, %v", keys, err)
+	}
+}
+
+func TestAWrappingThatCameFromOutsideStaysOn(t *testing.T) {
+	outer := signedBy("", fingerprint.Read([]byte(wrapped(news, "a")))).Keys[0].Fingerprint
+	for header, want := range map[string]string{
+		fmt.Sprintf("X-Tallyfold: not_popular; fingerprint=%x\nX-Spam-Tallyfold: spam; fingerprint=%s\n", []byte(outer), copyKey("")): "on",
+		"X-Tallyfold: uncounted; reason=empty\n":                              "on",
+		"X-Spam-Tallyfold: popular; fingerprint=" + copyKey("") + "\n":        "off",
+		"X-Tallyfold: popular; fingerprint=00000000" + copyKey("")[8:] + "\n": "unsure",
+	} {
+		got := "on"
+		if s, err := Open([]byte(header + wrapped(news, "a"))); err != nil {
+			got = "unsure"
+		} else if s.From != "" {
+			got = "off"
+		}
+		if got != want {
+			t.Errorf("it is %s under %s", got, header)
+		}
+	}
+}
+
+func TestClearingABounceClearsNothingOfTheMessageThatItReturns(t *testing.T) {
+	inner, _ := Of([]byte(news), "")
+	bounce := "Auto-Submitted: auto-replied\n" + strings.Replace(wrapped(news, "a"), "; x-spam-type=original", "", 1)
+	keys, err := Of([]byte(bounce), "")
+	for _, key := range inner {
+		if err != nil || strings.Contains(fmt.Sprintf("%x", keys), fmt.Sprintf("%x", key)) {
+			t.Errorf("it asks for %x (%v)", key, err)
+		}
+	}
+	if keys, err := Of([]byte(strings.Replace(bounce, "on this system has found this message to be spam", "", 1)), ""); err == nil {
+		t.Errorf("for a short one it asks for %x", keys)
 	}
 }

@@ -4,12 +4,16 @@ package keyset
 
 import (
 	"cmp"
+	"encoding/hex"
+	"errors"
 	"slices"
 	"strings"
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
+	"tallyfold.org/tallyfold/internal/mail/judge"
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
+	"tallyfold.org/tallyfold/internal/mail/stock"
 )
 
 // Saved is a message from a mailbox, without any report that SpamAssassin has wrapped it in.
@@ -19,14 +23,58 @@ type Saved struct {
 	mailbox.Envelope
 }
 
-// Open is how every command reads one.
-func Open(raw []byte) Saved {
-	inner := fingerprint.Unwrapped(raw)
-	s := Saved{Raw: inner, Envelope: mailbox.Describe(inner)}
-	if len(inner) < len(raw) {
-		s.Verdicts = append(mailbox.Describe(raw).Verdicts, s.Verdicts...)
+// maxWrappings are taken off: one for each SpamAssassin that a message has passed.
+const maxWrappings = 4
+
+var errUnsureWrapping = errors.New("it encloses a message as SpamAssassin does, and its header does not show which of the two was scored; " +
+	"save the enclosed one by itself, if that is meant")
+
+// Open is how every command reads one. A wrapping that was itself scored came from outside, and stays on.
+func Open(raw []byte) (Saved, error) {
+	s := Saved{Raw: raw, Envelope: mailbox.Describe(raw)}
+	for range maxWrappings {
+		raw, wraps := fingerprint.Unwrapped(s.Raw)
+		if !wraps {
+			break
+		}
+		inner := Saved{Raw: raw, Envelope: mailbox.Describe(raw)}
+		var unsure error
+		for _, v := range s.Verdicts {
+			switch outside, inside := s.has(v.Fingerprint), inner.has(v.Fingerprint); {
+			case outside && !inside || v.Status == client.Uncounted:
+				return s, nil
+			case outside == inside && isKey(v.Fingerprint):
+				unsure = errUnsureWrapping
+			}
+		}
+		if unsure != nil {
+			return s, unsure
+		}
+		inner.Verdicts = append(s.Verdicts, inner.Verdicts...)
+		s = inner
 	}
-	return s
+	return s, nil
+}
+
+// isKey says whether a header's fingerprint was made by this recipe.
+func isKey(text string) bool {
+	key, _ := hex.DecodeString(text)
+	return len(key) == fingerprint.Size && !fingerprint.Outdated(key)
+}
+
+// has says whether a header could name that fingerprint for the message, signed or not.
+func (s Saved) has(text string) bool {
+	sketch := fingerprint.Read(s.Raw)
+	return couldName(signedBy("", sketch), text) || couldName(signedBy(s.domain(), sketch), text)
+}
+
+func (s Saved) domain() string { return s.From[strings.LastIndexByte(s.From, '@')+1:] }
+
+func couldName(m client.Message, text string) bool {
+	none := new(stock.Stock)
+	plan, spam := judge.PlanFor(m, false, none), judge.SpamPlanFor(m, false, none)
+	keys := slices.Concat(plan.Marks, plan.Header, plan.Body, judge.PlanFor(m, true, none).Body, spam.Own, spam.Hints, spam.Weak)
+	return slices.ContainsFunc(keys, func(key []byte) bool { return hex.EncodeToString(key) == text })
 }
 
 // Verdict returns what the relay said of the message. There is none if its fields disagree, since one of them is then a stranger's.
@@ -58,12 +106,12 @@ func (s Saved) signers(given string) []string {
 	case s.Aligned != "":
 		return []string{s.Aligned, ""}
 	}
-	return slices.Compact([]string{"", s.From[strings.LastIndexByte(s.From, '@')+1:]})
+	return slices.Compact([]string{"", s.domain()})
 }
 
 // Describe reads a saved message, as signed by a domain if one is given. It checks no signature, and believes the relay's word on that.
 func Describe(raw []byte, signer string) (client.Message, fingerprint.Sketch) {
-	s := Open(raw)
+	s, _ := Open(raw) // In doubt, it is the message as it was saved.
 	sketch := fingerprint.Read(s.Raw)
 	return signedBy(s.signers(signer)[0], sketch), sketch
 }

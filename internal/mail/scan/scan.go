@@ -179,7 +179,7 @@ func (s *Scanner) ask(log *slog.Logger, m client.Message, at time.Time) (client.
 
 func (s *Scanner) judge(ctx context.Context, m client.Message, node *client.Status, at time.Time) (client.Judgement, error) {
 	if g := s.config.Gateway; g != nil {
-		m = g.stamped(m, node.Peer, at)
+		m = g.stamped(m, node, at)
 	}
 	m.AskedMS, m.WaitedMS = at.UnixMilli(), uint32(time.Since(at).Milliseconds())
 	return s.config.Node.Judge(ctx, m)

@@ -16,7 +16,6 @@ import (
 	"tallyfold.org/tallyfold/internal/mail/keyset"
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
 	"tallyfold.org/tallyfold/internal/mail/stock"
-	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 // A report waits for the node's rate and its disk for up to spamPatience.
@@ -51,11 +50,15 @@ func (s *Scanner) reportSpam(ctx context.Context, message io.Reader, envelope ht
 	case receipt.Status != client.Taken:
 		return receipt.Status, nil
 	}
+	if receipt.Unstamped != "" {
+		receipt.Status += "; stamps=refused"
+		s.node.Store(nil)
+	}
 	return fmt.Sprintf("%s; keys=%d; fingerprint=%x", receipt.Status, len(receipt.Keys), []byte(receipt.Keys[0])), nil
 }
 
 // readSpam also returns what the relay said of the message when it came. One that a filter has only just
-// been given has a Client-IP, and any such header in it is its sender's.
+// been given has a Client-IP, and any such header or wrapping is its sender's.
 func (s *Scanner) readSpam(message io.Reader, envelope http.Header) (r client.SpamReport, verdict mailbox.Verdict, err error) {
 	in := s.Receive()
 	defer in.Reset()
@@ -69,18 +72,21 @@ func (s *Scanner) readSpam(message io.Reader, envelope http.Header) (r client.Sp
 	case !mailbox.IsMessage(in.raw):
 		return r, verdict, &client.Error{Code: http.StatusBadRequest, Message: "this is not mail; send the whole message, with its header"}
 	}
-	saved := s.open(in.raw)
-	inner := &Incoming{raw: saved.Raw}
-	if inner.setEnvelope(envelope); envelope.Values("Client-IP") == nil {
-		verdict = saved.Verdict()
+	saved := keyset.Saved{Raw: in.raw}
+	if envelope.Values("Client-IP") == nil {
+		if saved, err = s.open(in.raw); err != nil {
+			return r, verdict, &client.Error{Code: http.StatusBadRequest, Message: err.Error()}
+		}
 	}
+	inner, verdict := &Incoming{raw: saved.Raw}, saved.Verdict()
+	inner.setEnvelope(envelope)
 	r.Message, r.Unchecked = s.read(inner)
 	// A signature may have expired since, or a field that it covers have been removed.
 	r.Message.Aligned = r.Message.Aligned || verdict.Signer != "" && verdict.Signer == domainOf(r.Message.From) && saved.HasSignature
 	return r, verdict, nil
 }
 
-func (s *Scanner) open(raw []byte) keyset.Saved {
+func (s *Scanner) open(raw []byte) (keyset.Saved, error) {
 	s.parsers <- struct{}{}
 	defer func() { <-s.parsers }()
 	return keyset.Open(raw)
@@ -93,7 +99,7 @@ func (s *Scanner) sendSpam(ctx context.Context, report client.SpamReport) (clien
 			return client.SpamReceipt{}, err
 		}
 		for _, key := range judge.SpamPlanFor(report.Message, false, new(stock.Stock)).Report {
-			report.Stamps = append(report.Stamps, client.Key{Fingerprint: key, Stamp: g.source.Stamp(g.network, key, roster.ID(node.Peer), time.Now())})
+			report.Stamps = append(report.Stamps, client.Key{Fingerprint: key, Stamp: g.stamp(key, node, time.Now())})
 		}
 	}
 	return s.config.Node.ReportSpam(ctx, report)

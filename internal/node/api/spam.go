@@ -47,6 +47,11 @@ func (s *server) reportSpam(r *http.Request) (any, error) {
 		return nil, err
 	}
 	s.local.Mail.CountSpamReport()
+	for _, o := range sightings {
+		if o.Evidence != nil && o.err != nil {
+			receipt.Unstamped = o.err.Error()
+		}
+	}
 	for _, key := range keys {
 		receipt.Keys = append(receipt.Keys, key.Fingerprint)
 	}

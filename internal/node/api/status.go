@@ -53,6 +53,9 @@ func (s *server) describeAt(at answer.Moment) client.Status {
 	}
 	standing, now := s.node.Standing()
 	status.Network, status.Schemes = network[:], s.node.Policy().Schemes
+	for _, source := range s.node.Policy().Sources {
+		status.Sources = append(status.Sources, source.String())
+	}
 	status.PopularClaims = max(status.Threshold, rules.Bar(s.genesis, facts.InForce, facts.InForce), s.node.List().Bars().At(max(at.Epoch, facts.InForce.FromEpoch)))
 	status.WindowSeconds = float64(facts.InForce.WindowEpochs(s.genesis.Epoch)) * s.genesis.Epoch.Seconds()
 	status.SourcesNeeded = rules.SourcesNeeded(s.genesis, facts.InForce)
