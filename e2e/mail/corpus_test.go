@@ -119,7 +119,7 @@ func TestTheCorpusThroughPostfixWhileAThirdLie(t *testing.T) {
 		}
 	}
 
-	n := startWith(t, cluster.Options{Header: trace.Header{
+	n := startTrusting(t, cluster.Options{Header: trace.Header{
 		Nodes: corpusNodes, Liars: corpusLiars, Epoch: 60, Epochs: 1, Popular: 5.0 / corpusNodes, Rare: 2.0 / corpusNodes, Schemes: []string{"claim"},
 	}})
 	relays := n.relays(corpusRelays, "--resolver", serveKeys(t, append(throwaway, known, stranger, shared, newcomer, familiar)...))

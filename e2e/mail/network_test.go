@@ -65,11 +65,18 @@ func withEitherWindow(t *testing.T, epoch float64, test func(*testing.T, trace.H
 	}
 }
 
+// startWith gives a network the trust that `tallyfold init` does.
 func startWith(t testing.TB, o cluster.Options) network {
 	t.Helper()
 	if o.Distrusts = genesis.Anyone; slices.Contains(o.Header.Schemes, "stamp") { // The lab has one source, as after `init --trust one-source`.
 		o.Distrusts = genesis.AnyClaims
 	}
+	return startTrusting(t, o)
+}
+
+// startTrusting trusts all whom the options do not name. Liars can then make anything popular.
+func startTrusting(t testing.TB, o cluster.Options) network {
+	t.Helper()
 	o.Bin, o.Partitions = clustertest.Bin(t), cluster.None
 	c, err := cluster.Start(t.Context(), o)
 	must(t, err)
