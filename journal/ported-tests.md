@@ -117,3 +117,6 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `rules.TestAProofIsHeardWithinTheWindow`, a case in `update_test.go`, and the prover's transcript `unheard` | no proof or entry is over two epochs old | That is the loss L130 a2. The bound is now `MaxLate`, and `TestLiarsCannotListALapsedItemAgain` guards against replays | not yet read |
 | `pleas.TestOthersPleasAreKeptUntilTheyHaveNoVoice` | a former member's plea and a damaged file are deleted | `TestOthersPleasCountUntilTheyHaveNoVoiceAndAreKeptForTheirReturn`. Deleting that plea was bug B3. It must now stay, not count, and be handed back; the damaged file must still go | not yet read |
 | `inquiry`: the transcript `tally`, and `TestATallyThatAnswersCannotCarrySaysSo` | how a count follows from the answers | As named, with the same results. The fallbacks now answer too, as real ones do | not yet read |
+| `milter.TestOnlyAMessageThatHasPassedKeepsItsHeader` | nobody borrows another message's header | A filter's mail now has Postfix's `Received` line, by which [a later pass](bugs/accepted-mail-was-judged-again.md) is known. Another author's header is tried by `sendmail`, and no longer by SMTP from loopback, where it would now pass with such a line | not yet read |
+| `mail.TestAContentFilterLeavesTheFirstHeader`, `scan.TestSlownessIsBounded` | as named | The way back that has no milters takes the guide's new option. The second waits, after its checks, for its kept message to expire | not yet read |
+| `e2e/mail` | the mail programs | They have the trust and the window of `init`. Those that need a listing to lapse still have no window, and two of them now run with both. The corpus keeps its liars' power | not yet read |
