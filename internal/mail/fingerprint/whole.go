@@ -92,7 +92,7 @@ func (t targets) addText(text string) {
 }
 
 func (t targets) isRecipient(token string) bool {
-	return strings.Contains(token, "@") && strings.Contains(t.recipients, strings.ToLower(token))
+	return strings.Contains(token, "@") && !strings.ContainsAny(token, `:/\`) && strings.Contains(t.recipients, strings.ToLower(token))
 }
 
 // mayLead says whether a mail program or a reader could take a token for a link or an address.

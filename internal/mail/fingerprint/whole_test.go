@@ -36,6 +36,8 @@ func TestNoTwoMessagesWithOtherLinksOrFilesShareTheirWhole(t *testing.T) {
 		linking(""), linking("www.thief.example"), linking("thief.example/pay"), linking("pay@thief.example"), linking("192.0.2.7/pay"),
 		linking(`<form action="//thief.example">`), linking(`<base href="http://thief">`), linking(`<!--[if mso]><a href="http://thief/"><![endif]-->`),
 	}
+	const asRecipient = "https://shop.example@thief.example/pay"
+	messages = append(messages, "Cc: "+asRecipient+"\r\n"+linking(asRecipient))
 	for _, link := range []string{
 		"https://www.shop.example@thief.example/", "https://www.shop.example:1@thief.example/", "https://sh\u043ep.example/", "https://a_b.thief.example/",
 		"https://www.shop.example\n.thief.example/", "https&#58;//thief.example/", "https:thief.example", "http://3221225991/", "http://[2001:db8::1]/",
