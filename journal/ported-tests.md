@@ -120,3 +120,4 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `milter.TestOnlyAMessageThatHasPassedKeepsItsHeader` | nobody borrows another message's header | A filter's mail now has Postfix's `Received` line, by which [a later pass](bugs/accepted-mail-was-judged-again.md) is known. Another author's header is tried by `sendmail`, and no longer by SMTP from loopback, where it would now pass with such a line | not yet read |
 | `mail.TestAContentFilterLeavesTheFirstHeader`, `scan.TestSlownessIsBounded` | as named | The way back that has no milters takes the guide's new option. The second waits, after its checks, for its kept message to expire | not yet read |
 | `e2e/mail` | the mail programs | They have the trust and the window of `init`. Those that need a listing to lapse still have no window, and two of them now run with both. The corpus keeps its liars' power | not yet read |
+| the end of `upgrade.TestARunningNetworkIsUpgradedNodeByNode`, from 958722a | votes from before the upgrade are carried in version 2 | That version now ends the unsafe trust, which the test also demands. The votes must be carried in version 3 | not yet read |

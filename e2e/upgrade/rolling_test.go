@@ -10,6 +10,8 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/e2e/traffic"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/node/home"
 )
 
 const (
@@ -74,8 +76,17 @@ func aRunningNetworkIsUpgradedNodeByNode(t *testing.T, release string) {
 			n.awaitListedOrRemembered(m, node)
 		}
 	}
+	next := uint64(2)
+	if release == unmarked { // Its networks name no trust, so the upgrade brings a version.
+		safe := n.awaitVersion(next, serving...)
+		n.must(same("any claims are trusted", safe.Policy.Trusts(genesis.AnyClaims), false))
+		g, err := home.ReadGenesis(n.dir(authorities[0]))
+		n.must(err)
+		time.Sleep(time.Until(g.StartOf(safe.FromEpoch)))
+		next++
+	}
 	vote(authorities[2])
-	n.must(same("the size that was voted for", n.awaitVersion(2, serving...).Sizes.PlannedMail, 99))
+	n.must(same("the size that was voted for", n.awaitVersion(next, serving...).Sizes.PlannedMail, 99))
 
 	// The release would skip the records that it does not know, and the first one all that a crash leaves in the ring.
 	n.stop(serving...)

@@ -64,7 +64,7 @@ func newVote(dir *string) *cobra.Command {
   trust NAME[,NAME]         whose word alone makes an item popular: any-claims, one-source, or none
   thresholds POPULAR[,RARE] as shares, such as 0.01,0.004; 0 is the default
   window TIME               for how long copies count together, from one epoch to 7d
-  size NAME=NUMBER          another size; this vote stands for every version, until it is withdrawn
+  size NAME=NUMBER          another size; this vote stands for every version that it suits, until it is withdrawn
 
 A CARD may stand for its KEY.`,
 		Example: "  tallyfold authority vote add-authority card.json",
@@ -100,7 +100,6 @@ A CARD may stand for its KEY.`,
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Voted to %v. It takes the votes of %d authorities.\n", c, change.Quorum(folder.Policy()))
-			warnOfSize(cmd.OutOrStdout(), c.Size, c.Number, latest.Len())
 			return nil
 		},
 	}

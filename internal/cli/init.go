@@ -109,7 +109,9 @@ func (o initOptions) params(hasSources bool) *genesis.Genesis {
 	default:
 		g.Schemes = []string{"claim"}
 	}
-	g.TrustOnly(o.trust)
+	if g.TrustOnly(o.trust); o.trust == genesis.Anyone { // Nothing else would tell that choice from none.
+		g.Protocol = change.NamesTrust
+	}
 	return g
 }
 
@@ -120,6 +122,7 @@ func (o initOptions) foundLocal(out io.Writer) error {
 	config := func(i int) home.Config {
 		return home.Config{Listen: fmt.Sprintf("127.0.0.1:%d", o.port+portsApart*i), API: fmt.Sprintf("127.0.0.1:%d", o.port+portsApart*i+1)}
 	}
+	o.sizes.Trial = true
 	sizes, err := o.foundingSizes(o.local)
 	if err != nil {
 		return err

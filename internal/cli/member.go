@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -133,6 +135,11 @@ func newMove() *cobra.Command {
 func newRekey() *cobra.Command {
 	cmd := &cobra.Command{Use: "rekey", Short: "Change this peer's key", Long: "Rekey makes a new key, and has it put in the roster. A running node switches by itself.", Args: cobra.NoArgs}
 	return forMember(cmd, func(m member, _ []string) error {
+		pending := filepath.Join(m.folder.Dir, rekeyFile)
+		if was, err := disk.Load(pending, card.MaxSize, decodePublicKey); err == nil && was != m.Key && m.holds(was) {
+			fmt.Fprintln(m.OutOrStdout(), "This finishes a rekey that was interrupted. For yet another key, give it again.")
+			return m.finishRekey(was, m.Key)
+		}
 		key, err := sig.Generate(rand.Reader)
 		if err != nil {
 			return err
@@ -141,13 +148,35 @@ func newRekey() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := home.WriteKey(m.folder.Dir, key); err != nil {
+		if err := errors.Join(home.WriteKey(m.folder.Dir, key), disk.Write(pending, []byte(m.Key.String()), disk.Public)); err != nil {
 			return err
 		}
-		r, err := m.ask(change.NewRekey(m.folder.Network, m.Key, key, c), func(line roster.Member) bool { return line.Key == c.Key })
-		if err == nil {
-			fmt.Fprintf(m.OutOrStdout(), "Peer %d has key %v from %s. Delete %s after %s.\n", m.ID, c.Key, describeStart(m.folder, r), home.KeyPath(m.folder.Dir, m.Key), m.timeOf(r.FromEpoch+4))
+		// The request of an earlier, interrupted run may be granted instead.
+		r, err := m.ask(change.NewRekey(m.folder.Network, m.Key, key, c), func(line roster.Member) bool { return line.Key != m.Key && m.holds(line.Key) })
+		if err != nil {
+			return err
 		}
-		return err
+		granted, _ := r.Key(m.ID)
+		return m.finishRekey(m.Key, granted)
 	})
+}
+
+// rekeyFile has the key that is being replaced, until the operator has been told when to delete it.
+const rekeyFile = "rekeying"
+
+func decodePublicKey(text []byte) (key sig.PublicKey, err error) {
+	err = key.UnmarshalText(text)
+	return key, err
+}
+
+func (m member) holds(key sig.PublicKey) bool {
+	_, err := os.Stat(home.KeyPath(m.folder.Dir, key))
+	return err == nil
+}
+
+func (m member) finishRekey(was, is sig.PublicKey) error {
+	versions := m.folder.Chain().Versions()
+	r := versions[slices.IndexFunc(versions, func(r *roster.Roster) bool { key, _ := r.Key(m.ID); return key == is })]
+	fmt.Fprintf(m.OutOrStdout(), "Peer %d has key %v from %s. Delete %s after %s.\n", m.ID, is, describeStart(m.folder, r), home.KeyPath(m.folder.Dir, was), m.timeOf(r.FromEpoch+4))
+	return os.Remove(filepath.Join(m.folder.Dir, rekeyFile))
 }

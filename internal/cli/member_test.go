@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -294,6 +295,37 @@ func TestAMoveTakesListenToTheNewPortUnlessThatWasSetApart(t *testing.T) {
 	} {
 		if got := listenAfterMove(listen, "mx.example.org:7400", "mx.example.org:7500"); got != want {
 			t.Errorf("%q became %q, want %q", listen, got, want)
+		}
+	}
+}
+
+func TestMoveKeepsTheSettingsPrivate(t *testing.T) {
+	const address = "mx.example.org:7432"
+	w, dir := foundFive(t, time.Second, "127.0.0.1:1")
+	node := home.NodeDir(dir, 0)
+	authoritytest.Check(t, os.Chmod(home.ConfigPath(node), 0o640))
+	authoritytest.Check(t, home.WriteChain(node, extend(t, w, func(d *roster.Draft) { authoritytest.Check(t, d.Move(0, address)) })))
+	authoritytest.Check(t, execute(t.Context(), newMove(), "--dir", node, address))
+	if info, err := os.Stat(home.ConfigPath(node)); err != nil || info.Mode().Perm() != 0o640 {
+		t.Errorf("node.toml is now %v (%v)", info.Mode(), err)
+	}
+}
+
+// The first rekey is granted after its command has stopped.
+func TestRekeyGivenAgainMakesNoThirdKey(t *testing.T) {
+	w, dir := foundFive(t, time.Second, "127.0.0.1:1")
+	node := home.NodeDir(dir, 0)
+	interrupted, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	_ = execute(interrupted, newRekey(), "--dir", node)
+	keys, err := home.ReadKeys(node)
+	authoritytest.Check(t, err)
+	next := keys[slices.IndexFunc(keys, func(k *sig.PrivateKey) bool { return k.Public() != w.Keys[0].Public() })]
+	authoritytest.Check(t, home.WriteChain(node, extend(t, w, func(d *roster.Draft) { authoritytest.Check(t, d.Rekey(0, next.Public(), sig.VoteKey{1})) })))
+	for _, want := range []int{2, 3} { // Once that one is finished, another may begin.
+		err = execute(interrupted, newRekey(), "--dir", node)
+		if keys, _ = home.ReadKeys(node); len(keys) != want || (err == nil) != (want == 2) {
+			t.Errorf("it has %d keys, and should have %d: %v", len(keys), want, err)
 		}
 	}
 }

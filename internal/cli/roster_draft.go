@@ -81,6 +81,9 @@ func (o draftOptions) run(cmd *cobra.Command) error {
 	if err := o.edit(d); err != nil {
 		return err
 	}
+	if safe, needed := change.SafeTrust(g, chain); needed && o.policy.trust == "" {
+		o.policy.trust = safe.Trust.String()
+	}
 	if err := o.policy.apply(g, d.Draft); err != nil {
 		return err
 	}

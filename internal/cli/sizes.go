@@ -43,22 +43,11 @@ func describeSizes(out io.Writer, r *roster.Roster) {
 			fmt.Fprintf(out, "  %s is %d, where the default is %d\n", f.Name, *f.Value, *usual[i].Value)
 		}
 	}
-	if s.JurySize < roster.SafeJury(n) || isSmallPart(s.NarrowSize) {
+	if s.HasSmallJury(n) {
 		fmt.Fprintf(out, "  Warning: %s\n", smallJuryRisk)
 	}
 }
 
-func isSmallPart(narrowSize int) bool { return 0 < narrowSize && narrowSize < roster.DefaultNarrowSize }
-
-// smallJuryRisk is said, and the size is not refused, since trials need small juries.
+// smallJuryRisk is said of a trial network, and of one that had a small jury before that was refused.
 const smallJuryRisk = "liars win a majority of a small jury by luck, and can then list anything. " +
 	"With a third lying that is one epoch in 2,400 at 80 jurors, and one in 20 at a single committee. Use such a size only in a trial."
-
-// warnOfSize says what a vote for a size risks among n peers, or among more: the vote stands while the network grows.
-func warnOfSize(out io.Writer, name string, value, n int) {
-	const grown = 1000
-	usual := map[string]int{"jury_size": max(roster.SafeJury(n), roster.SafeJury(grown)), "narrow_size": roster.DefaultNarrowSize}[name]
-	if 0 < value && value < usual {
-		fmt.Fprintf(out, "Warning: this vote stands as the network grows, and is for fewer than %d jurors: %s\nTo take it back, repeat it with --withdraw.\n", usual, smallJuryRisk)
-	}
-}

@@ -89,3 +89,14 @@ func (v *Version) checkHolders(p Proof) error {
 	}
 	return nil
 }
+
+// formerHolders returns the most holders that can count besides the members.
+func (v *Version) formerHolders() int {
+	if v.DrawsTickets() {
+		return 0
+	}
+	return len(v.Roster.Former)
+}
+
+// sample returns the most reports that make a count. Where counts are exact, it has room for every holder.
+func (v *Version) sample() int { return v.Roster.Sizes.Sample + v.formerHolders() }

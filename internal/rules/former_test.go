@@ -138,3 +138,12 @@ func TestAProofNamesNoRelayTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestACountHasRoomForThoseWhoHaveLeft(t *testing.T) {
+	first := rulestest.New(12, sixtyEpochs)
+	v, item := first.Next(5, swap(0, 8, 9, 10, 11)), rulestest.Item(1)
+	proof := rules.Proof{Item: item, CountedIn: 5, Reports: first.Reports(item, 12, 4)}
+	if count := v.VerifyProofs(proof)[0].Entry().Count; count != 12 {
+		t.Errorf("twelve holders prove %d", count)
+	}
+}

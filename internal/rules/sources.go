@@ -32,12 +32,12 @@ func (v *Version) LeastSources(item evidence.Item, countedIn uint64) int {
 
 // LongestProof has room for a stamp of each further source beside the sample, whatever their tickets.
 func (v *Version) LongestProof() int {
-	return v.Roster.Sizes.Sample + SourcesNeeded(v.Genesis, v.Roster) - 1
+	return v.sample() + SourcesNeeded(v.Genesis, v.Roster) - 1
 }
 
 // CountOf is [Version.Count] for a proof's reports. Beyond the lowest Sample tickets, they only show their sources.
 func CountOf[R any](v *Version, reports []R, ticket func(R) evidence.Ticket) (count, enough int) {
-	sample := v.Roster.Sizes.Sample
+	sample := v.sample()
 	if len(reports) < sample {
 		return v.Count(len(reports), 0)
 	}

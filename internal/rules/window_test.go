@@ -105,3 +105,21 @@ func TestARenewalMakesAProofFreshAndCountsNothing(t *testing.T) {
 		}
 	}
 }
+
+// A window of three epochs becomes one of ten in epoch 20, and one of sixty in epoch 24.
+func TestALongerWindowBringsBackNothingThatHadExpired(t *testing.T) {
+	minutes := func(n int) func(*roster.Draft) { return func(d *roster.Draft) { d.Window.Seconds = 60 * n } }
+	first := rulestest.New(9, func(s *roster.Sizes) { s.Window.Seconds = 180 })
+	second := first.Next(20, minutes(10))
+	chain := rulestest.Must(roster.NewChain(first.Genesis, first.Network, first.Roster, second.Roster))
+	for v := second.Next(24, minutes(60)); v.Roster.Version < 2*roster.Kept; v = v.Next(v.Roster.FromEpoch + 1) {
+		if err := chain.Add(rulestest.Must(chain.Rebuild(v.Roster.Difference(chain.Latest())))); err != nil {
+			t.Fatal(err)
+		}
+		for dated, counts := range map[uint64]bool{16: false, 17: true} {
+			if err := v.CheckCounted(v.Roster.FromEpoch, []evidence.Report{v.Report(rulestest.Item(1), 0, dated)}); (err == nil) != counts {
+				t.Errorf("under version %d a report of epoch %d gives %v", v.Roster.Version, dated, err)
+			}
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/answer"
@@ -58,5 +59,20 @@ func TestStatusAndSources(t *testing.T) {
 		if !strings.HasPrefix(got, tc.want) {
 			t.Errorf("got %q, want %q", got, tc.want)
 		}
+	}
+}
+
+// Version 2 begins in epoch 2, and reaches the members only after epoch 15.
+func TestAVeryLateVersionVoidsNoCertificate(t *testing.T) {
+	if knownbug.Open(t, "O2", `cannot sign for epoch 15`) {
+		return
+	}
+	w := rulestest.NewWith(sig.NewEd25519(), 7)
+	entry, jury := rules.Entry{Item: rulestest.Item(1), Count: 4, CountedIn: 15}, w.Juries(15)[0]
+	update := w.UpdateBy(w.Proposal(w.Genesis.StartOf(15), entry), jury.Majority())
+	file := answer.Certificate(client.Standing{}, w.Network.ID, rules.Bars{}, peer.Certificate{Entry: entry, Update: update, Jury: jury})
+	chain := rulestest.Must(roster.NewChain(w.Genesis, w.Network, w.Roster, w.Next(2).Roster))
+	if _, err := verify.New(w.Genesis, chain, w.Genesis.StartOf(16)).File(rulestest.Must(json.Marshal(file))); err != nil {
+		t.Error(err)
 	}
 }

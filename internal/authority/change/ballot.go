@@ -126,6 +126,7 @@ func (b *Base) Count(bundle []byte) (*Outcome, error) {
 	if len(changes) == 0 && !reseed {
 		return nil, errNoCall
 	}
+	changes = b.keepingMost(changes)
 	outcome, err := b.enact(changes)
 	if err != nil { // Too few peers would be left, so nobody goes.
 		outcome, err = b.enact(slices.DeleteFunc(changes, removes))

@@ -1,6 +1,10 @@
 package change
 
 import (
+	"slices"
+
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
@@ -12,6 +16,16 @@ type enactment struct {
 	touched  map[sig.PublicKey]bool
 	voteTook map[sig.VoteKey]bool
 	gone     map[roster.ID]bool
+}
+
+// keepingMost puts the leaves off, if a version that admits peers would otherwise not keep most of its old members.
+// Leavers and newcomers never link, so those who stay must hand the reports on.
+func (b *Base) keepingMost(changes []Change) []Change {
+	admits := slices.ContainsFunc(changes, func(c Change) bool { return c.Kind == Join || c.Kind == Return })
+	if !admits || 2*lo.CountBy(changes, removes) < b.Roster.Len() {
+		return changes
+	}
+	return slices.DeleteFunc(changes, func(c Change) bool { return c.Kind == Leave })
 }
 
 // enact makes each change that fits, and at most one for each peer. It fails if no sizes suit the result.

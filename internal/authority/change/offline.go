@@ -44,6 +44,9 @@ func ReviewOffline(chain *roster.Chain, r *roster.Roster, epoch uint64) error {
 	if err := chain.Review(r, epoch); err != nil {
 		return err
 	}
+	if r.IDs()[0] >= chain.Latest().NextID {
+		return fmt.Errorf("roster %d replaces every member, so nobody could hand the saved reports on; admit the new ones first, and drop the old in the next version", r.Version)
+	}
 	if _, last := Offline(chain.Latest(), r); r.Records != last {
 		return fmt.Errorf("roster %d names other records than those of its changes; draft it again", r.Version)
 	}

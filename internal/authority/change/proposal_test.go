@@ -67,3 +67,37 @@ func TestAReseedKeepsTheSizesOfAnEarlierRelease(t *testing.T) {
 		t.Errorf("a new network has the sizes %+v: %v", founded, err)
 	}
 }
+
+func TestAVersionThatAdmitsPeersKeepsMostOfTheOldOnes(t *testing.T) {
+	w := authoritytest.New(t, 1, 6)
+	var ballot change.Ballot
+	for _, m := range w.Roster.Members() {
+		join := w.Invite(0, "invitation", m.ID).Apply(w.Network, authoritytest.Card("newcomer", m.ID))
+		ballot.Changes = append(ballot.Changes, join, change.Change{Kind: change.Leave, Key: m.Key})
+	}
+	outcome, err := w.Count(change.Bundle([]change.Ballot{w.Sign(w.Authorities[0], ballot)}))
+	if authoritytest.Check(t, err); outcome.Draft.Len() != 12 {
+		t.Errorf("the six should stay for now, and the members are %v", outcome.Draft.IDs())
+	}
+	offline := outcome.Draft.Amend()
+	offline.FromEpoch, offline.Sizes, offline.Records = 9, roster.Sizes{}, [32]byte{}
+	offline.LeaveAll(map[roster.ID]bool{0: true, 1: true, 2: true, 3: true, 4: true, 5: true})
+	r, err := offline.Roster()
+	authoritytest.Check(t, err)
+	chain, err := roster.NewChain(w.Genesis, w.Network, w.Roster)
+	if authoritytest.Check(t, err); chain.Review(r, 1) != nil || change.ReviewOffline(chain, r, 1) == nil {
+		t.Errorf("a draft that replaces them all passes, or fails for another reason: %v", chain.Review(r, 1))
+	}
+}
+
+// The vote is harmless among six, and stands while the network grows.
+func TestAVoteMakesNoJuryThatLiarsCouldHold(t *testing.T) {
+	for peers, want := range map[int]int{6: 5, 30: 30} {
+		w := authoritytest.New(t, 1, peers)
+		ballot := change.Ballot{Reseed: true, Changes: []change.Change{{Kind: change.SetSize, Size: "jury_size", Number: 5}}}
+		outcome, err := w.Count(change.Bundle([]change.Ballot{w.Sign(w.Authorities[0], ballot)}))
+		if authoritytest.Check(t, err); outcome.Draft.Sizes.JurySize != want {
+			t.Errorf("among %d the jury has %d", peers, outcome.Draft.Sizes.JurySize)
+		}
+	}
+}

@@ -16,7 +16,7 @@ const MaxSought = 64
 
 // CheckIn is Greet for a running member. If the authority misses others, it dials them, and brings it their notes.
 func (c *Client) CheckIn(ctx context.Context, contacts *Directory, rosters Rosters) (Answer, error) {
-	var hello Hello
+	hello := Hello{Protocol: link.NewestProtocol}
 	if chain := rosters.Chain(); chain != nil {
 		hello.Latest = chain.Latest().Version
 	}

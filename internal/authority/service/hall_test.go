@@ -42,10 +42,13 @@ type hall struct {
 	adjust   func(*Config)
 }
 
-func newHall(t *testing.T, founders, authorities int, epoch time.Duration) *hall {
+func newHall(t *testing.T, founders, authorities int, epoch time.Duration, changes ...func(*genesis.Genesis)) *hall {
 	h := &hall{t: t, dir: t.TempDir(), adjust: func(*Config) {}}
 	g := genesis.Defaults()
-	g.Start, g.Epoch, g.Quorum = time.Now(), epoch, agree.Quorum(founders)
+	g.Start, g.Epoch, g.Quorum, g.Distrusts = time.Now(), epoch, agree.Quorum(founders), genesis.AnyClaims
+	for _, change := range changes {
+		change(g)
+	}
 	for i := range authorities {
 		listener := listen(t)
 		defer listener.Close()

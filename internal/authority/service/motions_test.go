@@ -10,6 +10,7 @@ import (
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/network/founding"
+	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
@@ -168,4 +169,28 @@ func TestAnAuthorityThatCannotSaveItsVotesIsNoVoter(t *testing.T) {
 		check(t, os.Remove(votes))
 		h.await("a quorum again", func() bool { return h.status(0).Voters == 2 && h.status(1).Stuck == "" })
 	})
+}
+
+func TestANetworkThatNeverNamedItsTrustGetsTheSafeOne(t *testing.T) {
+	t.Parallel()
+	m := &meeting{newHall(t, 1, 1, time.Minute, func(g *genesis.Genesis) { g.Distrusts = 0 }), time.Now()}
+	m.configure(0)
+	s := m.open(0)
+	upgrade := func(members roster.ID) {
+		m.poll(s)
+		for id := range members {
+			s.attend(id, remote.Hello{Latest: 1, Protocol: change.NamesTrust}, m.now)
+		}
+	}
+	if upgrade(3); m.sit(5, s) {
+		t.Fatal("it makes a version that half of the members may be unable to read")
+	}
+	if upgrade(4); !m.sit(5, s) || s.Policy().Trusted() != 0 {
+		t.Fatalf("it still trusts %v", s.Policy().Trusted())
+	}
+	m.carry(change.Change{Kind: change.SetTrust, Trust: genesis.Anyone}, s)
+	s = m.open(0)
+	if upgrade(6); m.sit(10, s) {
+		t.Error("it undoes its operator's vote")
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/registry"
 	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -15,7 +16,9 @@ import (
 
 // attend takes a member's check-in, and returns those for whom it must search before that counts in full.
 func (s *service) attend(id roster.ID, hello remote.Hello, now time.Time) (sought []roster.ID) {
-	s.checkedIn[id] = now
+	if s.checkedIn[id] = now; hello.Protocol >= change.NamesTrust && s.upgraded != nil {
+		s.upgraded[id] = true
+	}
 	if s.session != nil && !s.awake && hello.Latest == s.base.Roster.Version {
 		s.session.level[id] = true
 	}

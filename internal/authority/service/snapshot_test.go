@@ -1,6 +1,7 @@
 package service
 
 import (
+	"os"
 	"testing"
 
 	"tallyfold.org/tallyfold/internal/authority/remote"
@@ -69,5 +70,24 @@ func TestASnapshotCannotForkThoughHalfOfTheMembersDenyTheLostVersion(t *testing.
 	m, s, _ := allFromSnapshots(t, 1)
 	if m.say(1, []int{0, 1, 2}, s...); m.sit(5, s...) {
 		t.Error("it signed a second version 2")
+	}
+}
+
+func TestNewModesAndNewSettingsMakeNoCopy(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "U36", `it takes its own folder for a copy`) {
+		return
+	}
+	m := newMeeting(t, 1)
+	s := m.open(0)
+	m.poll(s)
+	path := s.witness.path(s.Dir)
+	for changed := s.witness.Changed; changed == s.witness.Changed || undisturbed(s.Dir); { // Files' times are coarse.
+		m.configure(0)
+		check(t, os.Chmod(path, 0o700))
+		changed, _ = changedAt(path)
+	}
+	if m.open(0).copied {
+		t.Error("it takes its own folder for a copy")
 	}
 }

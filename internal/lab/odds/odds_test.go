@@ -134,3 +134,12 @@ func TestLuckGetsNoPopularItemWrong(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOddsHoldAtEverySize(t *testing.T) {
+	for peers := 30_000; peers <= 1_000_000; peers += 1000 + peers/400_000*9000 {
+		odds := roster.DefaultSizes(peers, 0, 0).Odds(peers)
+		if odds.MissPopular > missOdds || odds.ListRare > listRareOdds || odds.ListRareWithLiars > listRareWithLiarsOdds {
+			t.Fatalf("among %d peers the odds are %+v", peers, odds)
+		}
+	}
+}

@@ -18,12 +18,14 @@ type Choices struct {
 	Narrow bool
 	// Lean says that the jury of the version before has a committee less than it could, as in networks from before there were narrow parts.
 	Lean bool
+	// Trial allows a small jury.
+	Trial bool
 }
 
 // Following returns c with what a version takes from the sizes of the one before.
 func (c Choices) Following(previous *Roster) Choices {
 	s, n := previous.Sizes, previous.Len()
-	c.Window, c.Narrow = s.Window, s.NarrowSize > 0
+	c.Window, c.Narrow, c.Trial = s.Window, s.NarrowSize > 0, s.HasSmallJury(n)
 	c.Lean = s.JurySize == SafeJury(n) && s.JurySize < DefaultSizes(n, 0, 0).JurySize
 	return c
 }
@@ -78,6 +80,10 @@ func (c Choices) Sizes(n int) (Sizes, error) {
 	}
 	if err := s.CheckWindow(n); err != nil && c.Overrides["window"] != 0 {
 		return Sizes{}, err
+	}
+	if s.HasSmallJury(n) && !c.Trial {
+		return Sizes{}, fmt.Errorf("liars could hold so small a jury by luck, and list anything; %d peers need a jury_size of %d, and a narrow_size of 0 or %d; only `init --local` takes less",
+			n, min(SafeJury(n), 2*(n/3)), DefaultNarrowSize)
 	}
 	return s.Keeping(n, c.Popular, c.Rare), s.CheckSafe(n)
 }

@@ -85,7 +85,7 @@ func (r *Roster) readHeader(in *reader) error {
 		return errors.New("it does not begin as a roster does")
 	}
 	form := in.number(1)
-	if form > withPolicy|withChosen|withRecords|withNarrow|withWindow {
+	if form > withPolicy|withChosen|withRecords|withNarrow|withWindow|withOutgrown {
 		return fmt.Errorf("it is of form %d, which this program does not know", form)
 	}
 	if form&withPolicy != 0 {
@@ -109,6 +109,11 @@ func (r *Roster) readHeader(in *reader) error {
 	if form&withWindow != 0 {
 		if r.Sizes.Window = (Window{int(in.number(4)), int(in.number(4))}); r.Sizes.Window == (Window{}) {
 			return errors.New("it names a window, and has none")
+		}
+	}
+	if form&withOutgrown != 0 {
+		if err := r.readOutgrown(in); err != nil {
+			return err
 		}
 	}
 	r.Version = in.number(8)

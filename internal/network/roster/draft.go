@@ -96,7 +96,7 @@ func (d *Draft) Roster() (*Roster, error) {
 		h.Sizes.Window = d.Window
 	}
 	if d.previous != nil {
-		h.Former = d.previous.formerAfter(h.Sizes, d.key)
+		h.Former, h.Outgrown = d.previous.formerAfter(h.Sizes, d.key), d.previous.outgrownAfter(h.Sizes, d.Len())
 	}
 	return New(h, d.members)
 }

@@ -35,6 +35,7 @@ const (
 	withRecords
 	withNarrow
 	withWindow
+	withOutgrown
 )
 
 // New returns a roster without draws or signatures. The members may be in any order.
@@ -82,6 +83,10 @@ func (h Header) appendTo(b []byte) []byte {
 	if w := h.Sizes.Window; w != (Window{}) {
 		b[form] |= withWindow
 		b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, uint32(w.Seconds)), uint32(w.DailyMail))
+	}
+	if len(h.Outgrown) > 0 {
+		b[form] |= withOutgrown
+		b = appendOutgrown(b, h.Outgrown)
 	}
 	b = binary.BigEndian.AppendUint64(b, h.Version)
 	b = append(b, h.Previous[:]...)

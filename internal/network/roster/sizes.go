@@ -29,6 +29,8 @@ const (
 	defaultLinks = 64
 	// missOdds is the greatest chance that too few holders of a popular item are sampled.
 	missOdds = 1e-5
+	// rareOdds and rareWithLiarsOdds are the greatest chances that too many of a rare one are: see Odds.
+	rareOdds, rareWithLiarsOdds = 1e-20, 1e-4
 	// sampleSize reports put an estimated count within 25% in all but 3 cases in 100,000.
 	sampleSize = 384
 	// exactUpTo is the most peers among whom a proof may hold a report from each.
@@ -139,13 +141,28 @@ func plainSizes(n int, popular, rare float64) Sizes {
 	if !s.juriesFit(n, s.Juries+1) { // With no stand-by, knocking out half of the jury must take over 38% of the peers.
 		s.JurySize = max(s.JurySize, 4*n/5)
 	}
-	return s.WithRate(n, defaultRatePPM(float64(n)*share(s.PopularPPM)*2/3))
+	s = s.WithRate(n, defaultRatePPM(float64(n)*share(s.PopularPPM)*2/3))
+	// Thresholds that are closer than the default ones have the odds that they have.
+	for s.RatePPM < Million && 5*s.RarePPM <= 2*s.PopularPPM && s.listsRareTooOften(n) {
+		s = s.WithRate(n, min(Million, s.RatePPM+s.RatePPM/100+1))
+	}
+	return s
+}
+
+func (s Sizes) listsRareTooOften(n int) bool {
+	odds := s.Odds(n)
+	return odds.ListRare > rareOdds || odds.ListRareWithLiars > rareWithLiarsOdds
 }
 
 func leastJury(n int) int { return min(n, interpolate(n, point{1000, 180}, point{400_000, 360})) }
 
 // SafeJury returns the jury_size for n peers, without the committee that pays for a narrow part.
 func SafeJury(n int) int { return plainSizes(n, 0, 0).JurySize }
+
+// HasSmallJury says whether a lying third of n peers would hold a jury, or its narrow part, more often than by default.
+func (s Sizes) HasSmallJury(n int) bool {
+	return s.JurySize < min(SafeJury(n), 2*(n/3)) || 0 < s.NarrowSize && s.NarrowSize < min(DefaultNarrowSize, 2*(n/3))
+}
 
 // With returns s with some sizes chosen by name. A jury whose size is chosen has the odds of that size, unless a narrow part is chosen too.
 func (s Sizes) With(chosen map[string]int) Sizes {

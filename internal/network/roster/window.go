@@ -45,9 +45,12 @@ func (r *Roster) WindowEpochs(epoch time.Duration) uint64 {
 	if r.Sizes.Window.Seconds == 0 {
 		return 1
 	}
-	window := min(r.Sizes.Window.Chosen(), r.Sizes.LongestWindow(r.Len()))
-	return uint64(max(1, (window+epoch-1)/epoch))
+	return epochsIn(r.Sizes.windowAmong(r.Len()), epoch)
 }
+
+func (s Sizes) windowAmong(n int) time.Duration { return min(s.Window.Chosen(), s.LongestWindow(n)) }
+
+func epochsIn(window, epoch time.Duration) uint64 { return uint64(max(1, (window+epoch-1)/epoch)) }
 
 // LongestWindow returns the longest that fits n peers, in whole days, hours or minutes. It is 0 if they can count only over an epoch.
 func (s Sizes) LongestWindow(n int) time.Duration {

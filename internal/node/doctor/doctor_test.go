@@ -176,6 +176,12 @@ var ailments = []struct {
 	{"damaged roster", nil, func(w *ward) { w.write("rosters/1.roster", "x") }, "FAIL roster", "tallyfold install"},
 	{"not enrolled", nil, func(w *ward) { w.remove("keys"); w.must(home.WriteKey(w.dir, sig.FromSeed([32]byte{1}))) }, "FAIL roster no key", "card.json"},
 	{"key on show", nil, func(w *ward) { w.must(os.Chmod(home.KeyPath(w.dir, w.network.Keys[0].Public()), 0o644)) }, "FAIL keys every user", "chmod"},
+	{"secret on show", nil, func(w *ward) {
+		config, err := home.ReadConfig(w.dir)
+		w.must(err)
+		config.DNS.Secret = "aabbccddeeff001122334455"
+		w.must(home.WriteConfig(w.dir, config))
+	}, "FAIL keys every user", "node.toml"},
 	{"old seed", nil, daysPass(8), "warn seed the seed of version 1 is 8 days old", "new version"},
 	{"young seed", nil, daysPass(6), "ok seed", ""},
 	{"reseeded", nil, func(w *ward) { daysPass(8)(w); reseed(w) }, "ok seed", ""},

@@ -94,6 +94,9 @@ func (p *patient) secrets() []string {
 	if token := p.config.TokenPath(p.dir); token != "" {
 		paths = append(paths, token)
 	}
+	if p.config.DNS.Secret != "" {
+		paths = append(paths, home.ConfigPath(p.dir))
+	}
 	return paths
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -79,8 +80,15 @@ func WriteConfig(dir string, c Config) error {
 		return err
 	}
 	data = regexp.MustCompile(`(?m)^(\w.*\n)#`).ReplaceAll(data, []byte("$1\n#")) // A blank line between settings.
-	return disk.Write(filepath.Join(dir, configFile), append([]byte(configPreamble), data...), disk.Public)
+	mode := fs.FileMode(disk.Public)
+	if was, err := os.Stat(ConfigPath(dir)); err == nil { // It may have a secret.
+		mode = was.Mode().Perm()
+	}
+	return disk.Write(ConfigPath(dir), append([]byte(configPreamble), data...), mode)
 }
+
+// ConfigPath returns where dir has its node.toml.
+func ConfigPath(dir string) string { return filepath.Join(dir, configFile) }
 
 func decodeConfig(data []byte, checks ...func(Config) error) (Config, error) {
 	c := Config{API: DefaultAPI}
