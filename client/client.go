@@ -61,6 +61,9 @@ func (e *Error) Error() string {
 // TakenWithoutEpoch is in the Message of a node that has taken mail, and answers 503 only for want of a verdict.
 const TakenWithoutEpoch = "it has taken what was valid"
 
+// Full is in the Message of a node that answers 429 for want of room, and not for its fixed rate.
+const Full = "the network has yet to carry the mail that this node has"
+
 // Wait says when a node answers [Client.Observe].
 type Wait string
 

@@ -252,6 +252,7 @@ type Status struct {
 	Held           int               `json:"held" doc:"Items that this peer holds."`
 	PendingReports int               `json:"pending_reports" doc:"Its own reports that are not yet saved."`
 	HeldBack       int               `json:"held_back" doc:"Those of them that wait to be sent, since the network cannot carry them yet."`
+	Refusing       bool              `json:"refusing" doc:"It has no room for more mail, and answers 429; or that was so in the last 10 s."`
 	Pace           float64           `json:"pace" doc:"How many reports a second the network now takes from each peer."`
 	Tempo          float64           `json:"tempo" doc:"How many times longer than usual this node takes over its ticks and turns, to save CPU: from 1 to 4."`
 	TalliedReports int               `json:"tallied_reports" doc:"Others' reports that it keeps as a member."`

@@ -121,3 +121,5 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `mail.TestAContentFilterLeavesTheFirstHeader`, `scan.TestSlownessIsBounded` | as named | The way back that has no milters takes the guide's new option. The second waits, after its checks, for its kept message to expire | not yet read |
 | `e2e/mail` | the mail programs | They have the trust and the window of `init`. Those that need a listing to lapse still have no window, and two of them now run with both. The corpus keeps its liars' power | not yet read |
 | the end of `upgrade.TestARunningNetworkIsUpgradedNodeByNode`, from 958722a | votes from before the upgrade are carried in version 2 | That version now ends the unsafe trust, which the test also demands. The votes must be carried in version 3 | not yet read |
+| the lab's relay (`lab/play/mail.go`), and so every run that overloads a network | the promises under and after an overload | No limit, trace or seed has changed. But after the new 429 of a full node, and no other, the relay waits for `Retry-After`, tries deferred mail oldest first, and still gives new mail its first try. It used to post 500 letters every 0.3 s, in no order, with new mail behind them. **With that relay `TestPromiseOneReturnsAfterTenTimesTheCapacity` and `TestSlowCoresGoOnListingAtFiveTimesTheirCapacity` fail** (498 listings of 1,228). They had passed because nodes confirmed the surge, and lost it. See [the entry](one-queue-for-confirmed-mail.md) | not yet read |
+| `ambush.TestClaimsThatHaveExpiredUnsignedAreDroppedAndCountInNoLaterEpoch` | unsigned claims are dropped after eight epochs, and never misdated | `…AreKeptAnd…`. Dropping them is the loss W2. It now wants every one kept; the rest is the same | not yet read |

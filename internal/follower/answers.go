@@ -28,6 +28,9 @@ func (*Follower) TickGoesFirst(int) bool { return false }
 // HasRoom is always so, since nothing is kept.
 func (*Follower) HasRoom(clock.Time, []evidence.Item) bool { return true }
 
+// Screen refuses nothing.
+func (*Follower) Screen(clock.Time, []evidence.Item, int) error { return nil }
+
 // Expect does nothing, as no stamp is checked.
 func (*Follower) Expect(clock.Time, []evidence.Report) {}
 

@@ -36,12 +36,20 @@ func (v *Version) lastCounted(p Proof) uint64 {
 }
 
 // judging returns the rules for a proof's reports. A late proof's fresh ones may be from any time before the version.
+// So may those of an open epoch before it, which renewals can bring.
 func (v *Version) judging(p Proof) *Version {
-	if !p.Late() {
+	if !p.Late() && p.CountedIn >= v.Roster.FromEpoch {
 		return v
 	}
+	return v.takingFrom(Before(p.CountedIn, Hold-1))
+}
+
+// Lately returns the rules for a report that is to be renewed. It too may be from any time before the version.
+func (v *Version) Lately(r evidence.Report) *Version { return v.takingFrom(v.EpochOf(r.Original())) }
+
+func (v *Version) takingFrom(epoch uint64) *Version {
 	late := *v
-	late.lateFrom = max(1, Before(p.CountedIn, Hold-1))
+	late.lateFrom = max(1, epoch)
 	return &late
 }
 

@@ -19,9 +19,22 @@ func (v *Version) Counts(dated, epoch uint64) bool { return dated <= epoch && ep
 // Fresh says whether a report that counts in an epoch is dated in that one, or the one before.
 func (v *Version) Fresh(r evidence.Report, epoch uint64) bool { return v.EpochOf(r)+Hold > epoch }
 
-// Renews says whether a report of one epoch may be renewed in another: it is no longer fresh, and counts for as long as the renewal is.
+// Renews says whether a report of one epoch may be renewed in another: it is no longer fresh, and can still list something.
 func (v *Version) Renews(dated, epoch uint64) bool {
-	return dated+Hold <= epoch && v.Counts(dated, epoch+Hold-1) && !v.DrawsTickets()
+	return dated+Hold <= epoch && epoch-dated < max(MaxLate, v.Reach())
+}
+
+// Lapsed says whether a report is a renewal that outlasts its original. It only carries that to its committees, and is in no count or proof itself.
+func (v *Version) Lapsed(r evidence.Report) bool {
+	return r.Renewed() && !v.Counts(v.EpochOf(r.Original()), v.EpochOf(r)+Hold-1)
+}
+
+// CountedAs returns the epoch with whose reports one is counted.
+func (v *Version) CountedAs(r evidence.Report) uint64 {
+	if v.Lapsed(r) {
+		return v.EpochOf(r.Original())
+	}
+	return v.EpochOf(r)
 }
 
 // renewer checks all of a renewal but its signature and its original's, and returns the key that must have made it.
@@ -31,7 +44,7 @@ func (v *Version) renewer(r evidence.Report) (sig.PublicKey, error) {
 	if !enrolled || !v.Renews(v.EpochOf(original), v.EpochOf(r)) || r.Ticket() != evidence.Ticket(original.Source()) {
 		return key, errors.New("the renewal does not fit its report")
 	}
-	_, err := v.signer(original)
+	_, err := v.Lately(original).signer(original)
 	return key, err
 }
 

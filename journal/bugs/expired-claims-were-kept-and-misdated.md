@@ -1,6 +1,6 @@
 # Unsigned claims were kept for ever, and answered as the present epoch's (K38)
 
-Test: `ambush.TestClaimsThatHaveExpiredUnsignedAreDroppedAndCountInNoLaterEpoch`.
+Test: `ambush.TestClaimsThatHaveExpiredUnsignedAreKeptAndCountInNoLaterEpoch`.
 
 **How it showed.** A node restarted twice in a cut, and took 1,000 claims a second. After twelve epochs it held 60,000. For some seconds after the heal, it gave a claim of epoch 2 as a pending report of epoch 15.
 

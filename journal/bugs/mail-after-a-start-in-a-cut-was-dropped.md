@@ -4,7 +4,7 @@
 
 **Cause.** Until it hears a neighbour, a node logs claims unsigned. It gave those up, and their files, with the epochs that it keeps, whatever the window.
 
-**Fix.** An unsigned claim is kept for as long as it can count, and is then signed with its own date.
+**Fix.** An unsigned claim is kept until it can be signed with its own date, and then joins [the arrears](../one-queue-for-confirmed-mail.md).
 
 **Test.** `TestMailTakenAfterAStartInALongCutCounts` (`internal/lab/ambush`).
 

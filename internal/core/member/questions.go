@@ -79,7 +79,7 @@ func (m *Member) TakeQuestion(now role.Moment, from flow.Sender, came wire.Messa
 // show returns the answers that carry some holders' reports. Each member begins with
 // another part, since the asker of a hot item has no time to read all that all of them send.
 func (m *Member) show(q question, holders []Holder) (out []wire.Message) {
-	const reportsInAPart = params.MaxCarriedBytes / evidence.MaxReportBytes
+	const reportsInAPart = params.MaxCarriedBytes / (evidence.MaxReportBytes - evidence.Bytes) // None is both renewed and drawn.
 	parts := slices.Collect(slices.Chunk(m.Reports(q.Item, holders[:min(len(holders), params.MaxAnswerReports)]), reportsInAPart))
 	for i := range parts {
 		out = append(out, q.came.Reply(wire.Answer, inquiry.Answer{Question: q.Question, Reports: parts[(i+q.came.Path)%len(parts)]}.Pack()))

@@ -117,7 +117,8 @@ func doubt(f rules.CheckedFiling) mark {
 
 // exact returns the slot of these very bytes, or nil.
 func (m *Member) exact(epoch uint64, r evidence.Report) *slot {
-	if s := m.indexes[epoch].get(store.Key(r.Item), r.Holder, r.Source()); s != nil && s.holds(r) {
+	item, source := m.seat.KeyOf(r)
+	if s := m.indexes[epoch].get(item, r.Holder, source); s != nil && s.holds(r) {
 		return s
 	}
 	return nil
@@ -181,6 +182,9 @@ func (m *Member) verifySlots(epoch uint64, slots []*slot) {
 func (m *Member) verifyItem(item uint64, epochs ...uint64) {
 	for _, epoch := range epochs {
 		m.verifySlots(epoch, slices.Collect(m.indexes[epoch].of(item)))
+		for _, in := range m.renewedIn {
+			m.verifySlots(in, slices.Collect(m.indexes[in].of(store.RenewalKey(item, epoch))))
+		}
 	}
 }
 
@@ -197,9 +201,10 @@ func (m *Member) audit(now role.Moment, epoch uint64, x *index) {
 }
 
 // slotFor returns the slot of a report, or of another that is true and stands in its place. Otherwise that place is free, and it returns nil.
-func (m *Member) slotFor(epoch, item uint64, r evidence.Report) *slot {
+func (m *Member) slotFor(epoch uint64, r evidence.Report) *slot {
+	item, source := m.seat.KeyOf(r)
 	x := m.indexOf(epoch)
-	s := x.get(item, r.Holder, r.Source())
+	s := x.get(item, r.Holder, source)
 	if s == nil || !s.is(unverified) || s.holds(r) {
 		return s
 	}
@@ -208,5 +213,5 @@ func (m *Member) slotFor(epoch, item uint64, r evidence.Report) *slot {
 	} else if len(m.verified(hearsay{epoch, []evidence.Report{r}})) > 0 {
 		m.putOut(epoch, s, r)
 	}
-	return x.get(item, r.Holder, r.Source())
+	return x.get(item, r.Holder, source)
 }

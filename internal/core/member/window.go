@@ -33,7 +33,7 @@ func (m *Member) StoredSince(epoch uint64, from int) (reports []evidence.Report,
 
 // StoredOf counts the holders of an item whose reports are dated in an epoch, as far as a listing needs.
 func (m *Member) StoredOf(item evidence.Item, epoch uint64) int {
-	return m.indexes[epoch].holders(store.Key(item), m.seat.Sizes().Need)
+	return m.countDated(store.Key(item), epoch, m.seat.Sizes().Need)
 }
 
 // withWindow adds the window's holders to some that are in order.

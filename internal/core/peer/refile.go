@@ -42,17 +42,19 @@ func (p *Peer) refile(from, to *term) {
 // file gives a term's reporter a report that was made under another version, if it can count under this one.
 // It returns false if that must be tried again.
 func (p *Peer) file(t *term, report evidence.Report, fresh bool) bool {
-	if report.Renewed() {
-		return t.rules.CheckEvidence(report) != nil || t.reporter.TakeAgain(report)
+	if report.Renewed() && t.rules.CheckEvidence(report) == nil {
+		return t.reporter.TakeAgain(report)
+	}
+	if report.Renewed() { // A version that is yet to begin gets it from the arrears, unless it is saved before then.
+		return t != p.inForce() || p.renew(t, report.Original())
 	}
 	epoch := t.rules.EpochOf(report)
 	if report.Item.Scheme() == evidence.Claim && t.reporter.Has(report.Item, epoch) || t.rules.CheckAccepted(report) != nil {
 		return true
 	}
 	if report.Item.Scheme() == evidence.Claim { // The peer's key, or the roster's seed, may have changed.
-		if key := p.privateKey(t.rules.HolderKey(p.self, epoch)); key != nil {
-			report.Evidence = t.rules.NewClaim(key, report.Item, p.self, report.Date())
-		} else if t.rules.CheckEvidence(report) != nil {
+		var isTrue bool
+		if report, isTrue = p.claimAnew(t, report); !isTrue {
 			return true
 		}
 	}

@@ -37,7 +37,8 @@ type Status struct {
 	Listed         int
 	Held           int // this peer's reports that count in this epoch
 	PendingReports int
-	HeldBack       int     // of those, for the pace
+	HeldBack       int     // of those, for the pace or for a link
+	Refusing       bool    // mail, for want of room
 	Pace           float64 // in reports a second
 	Tempo          float64
 	TalliedReports int  // others' reports, kept as a member
@@ -74,7 +75,7 @@ func (p *Peer) Status(now clock.Time) Status {
 	for kind := wire.Reports; kind < wire.Kinds; kind++ {
 		s.Counters["received_bytes_"+kind.String()] = p.counts.receivedBytes[kind]
 	}
-	s.HeldBack = p.heldBack()
+	s.HeldBack, s.PendingReports, s.Refusing = p.heldBack()+p.late.Len()+p.undated.closed.Len(), len(p.undated.has)+p.late.Len(), p.refusing()
 	s.Pace, s.Tempo = math.Round(10*p.now.Pace.PerSecond())/10, math.Round(10*p.now.Tempo)/10
 	if own.seated() {
 		p.describeRoles(&s, own)
@@ -92,7 +93,7 @@ func (p *Peer) heldBack() (reports int) {
 func (p *Peer) describeRoles(s *Status, t *term) {
 	s.Committee, s.Roles = t.seat.Committee(), []string{"member"}
 	s.Held = t.reporter.Held(p.now.Epoch-1) + t.reporter.Held(p.now.Epoch)
-	s.PendingReports, s.TalliedReports, s.CatchingUp = t.reporter.Pending(p.now)+len(p.undated.has), t.member.Stored(), !t.member.Batches.Complete
+	s.PendingReports, s.TalliedReports, s.CatchingUp = s.PendingReports+t.reporter.Pending(p.now), t.member.Stored(), !t.member.Batches.Complete
 	s.Queues = slices.Concat(s.Queues, t.member.Queues(), t.prover.Queues())
 	if t.keeper != nil {
 		s.CatchingUp = s.CatchingUp || !t.keeper.CaughtUp()

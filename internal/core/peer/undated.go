@@ -23,9 +23,8 @@ import (
 type undated struct {
 	waiting flow.FIFO[*undatedClaim]
 	// closed has those that can no longer be sent. They are still answered for, and are signed last.
-	// So are those from the log that seem so, but they are never dropped unsigned.
-	closed, closedInLog flow.FIFO[*undatedClaim]
-	has                 map[holding]*undatedClaim
+	closed flow.FIFO[*undatedClaim]
+	has    map[holding]*undatedClaim
 	// files has the epochs whose files have claims that are not yet marked as signed. They may be once signedBy is durable.
 	files    map[uint64]bool
 	signedBy Mark
@@ -91,7 +90,7 @@ func (p *Peer) spoolUndated(item evidence.Item, came clock.Time) error {
 func (p *Peer) hold(item evidence.Item, came time.Duration) error {
 	c := undatedClaim{holding: holding{item, p.cfg.Genesis.EpochAt(p.survey.Wall(came))}, mono: came}
 	if p.undated.has[c.holding] == nil {
-		if !p.mail.Take(p.now.Mono) {
+		if p.stuffed() || !p.mail.Take(p.now.Mono) {
 			return fmt.Errorf("%w: its clock is wrong, so a claim would be dated in the wrong one", ErrNoEpoch)
 		}
 		p.undated.waiting.Push(&c)
@@ -126,17 +125,10 @@ func (p *Peer) dateClaims() {
 	}
 	p.redateClaims()
 	for u.waiting.Len() > 0 && p.aged(*u.waiting.Front(), rules.Window) {
-		if c := u.waiting.Pop(); c.replayed {
-			u.closedInLog.Push(c)
-		} else {
-			u.closed.Push(c)
-		}
-	}
-	for u.closed.Len() > 0 && p.aged(*u.closed.Front(), keptEpochs+time.Duration(p.reach()-1)) {
-		delete(u.has, u.closed.Pop().holding)
+		u.closed.Push(u.waiting.Pop())
 	}
 	room := p.now.Budget(params.TickReports) / 8
-	for _, claims := range []*flow.FIFO[*undatedClaim]{&u.waiting, &u.closed, &u.closedInLog} {
+	for _, claims := range []*flow.FIFO[*undatedClaim]{&u.waiting, &u.closed} {
 		for ; room > 0 && claims.Len() > 0; room-- {
 			if c := claims.Front(); u.has[c.holding] != nil && (!p.trustsClock() || !p.sign(*c)) {
 				return
@@ -145,7 +137,7 @@ func (p *Peer) dateClaims() {
 			u.signedBy = p.disk.Await()
 		}
 	}
-	if u.waiting.Len()+u.closed.Len()+u.closedInLog.Len() == 0 && len(u.files) > 0 && p.disk.Safe(u.signedBy) {
+	if u.waiting.Len()+u.closed.Len() == 0 && len(u.files) > 0 && p.disk.Safe(u.signedBy) {
 		for _, epoch := range slices.Sorted(maps.Keys(u.files)) {
 			p.disk.Append(wire.Message{Kind: wire.Observation, Period: wire.Period{Epoch: epoch}}) // It fails if the file is gone.
 		}
@@ -173,21 +165,6 @@ func (p *Peer) doubt(item evidence.Item, date time.Time) {
 	}
 }
 
-// inWindow says whether a report of a past epoch still counts.
-func (p *Peer) inWindow(epoch uint64) bool {
-	return 0 < epoch && epoch < p.now.Epoch && epoch+p.reach() >= p.now.Epoch
-}
-
-// firstUnsigned returns the first epoch whose file has an unsigned claim that may still count, or else some later one.
-func (p *Peer) firstUnsigned(later uint64) uint64 {
-	for epoch := range p.undated.files {
-		if epoch+p.reach() > p.calendar.oldest {
-			later = min(later, epoch)
-		}
-	}
-	return later
-}
-
 // aged says that a claim's epoch, and so many after it, seem to be over.
 func (p *Peer) aged(c undatedClaim, epochs time.Duration) bool {
 	return p.now.Mono > c.mono+(1+epochs)*p.cfg.Genesis.Epoch
@@ -210,12 +187,18 @@ func (p *Peer) dateOf(c undatedClaim) time.Time {
 // sign dates a claim, and gives it to the reporter. It returns false if that must be tried again.
 func (p *Peer) sign(c undatedClaim) bool {
 	date := p.dateOf(c)
-	if epoch := p.cfg.Genesis.EpochAt(date); p.keeps(epoch) || p.inWindow(epoch) && epoch >= p.calendar.firstFile {
-		t, report := p.open(p.rosters.At(epoch).Version), evidence.Report{Item: c.item, Holder: p.self}
-		if t.seated() && t.rules.CheckAccepted(report) == nil && !t.reporter.Has(c.item, epoch) {
+	epoch, report := p.cfg.Genesis.EpochAt(date), evidence.Report{Item: c.item, Holder: p.self}
+	switch version := p.rosters.At(epoch).Version; {
+	case p.keeps(epoch) && p.open(version).seated():
+		if t := p.term(version); t.rules.CheckAccepted(report) == nil && !t.reporter.Has(c.item, epoch) {
 			if report.Evidence = t.rules.NewClaim(t.seat.Key, c.item, p.self, date); !t.reporter.TakeOwn(report) {
 				return false
 			}
+		}
+	case epoch > 0: // Its epoch is gone, or the peer had been dropped by then. Any key will do until it is renewed.
+		report.Evidence = evidence.NewClaim(p.cfg.Network, p.cfg.Keys[0], c.item.Fingerprint(), p.self, date)
+		if !p.late.Push(wire.Period{}, 0, []evidence.Report{report}) {
+			return false
 		}
 	}
 	p.doubt(c.item, date)

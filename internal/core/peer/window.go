@@ -4,7 +4,6 @@ import (
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/window"
 	"tallyfold.org/tallyfold/internal/rules"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // reach returns the longest window of the versions that the peer serves, or soon will.
@@ -20,8 +19,8 @@ func (p *Peer) seatKeeper(t *term) {
 	if t.rules.Reach() == rules.Hold-1 {
 		return
 	}
-	t.keeper = window.NewKeeper(t.seat, p.window, t.member, t.reporter, p.random, p.now)
-	t.member.Window, t.keeper.Worked, t.keeper.Renew = t.keeper, p.calendar.worked, p.renew
+	t.keeper = window.NewKeeper(t.seat, p.window, t.member, p.random, p.now)
+	t.member.Window = t.keeper
 	if t.version() == 1 && p.cfg.FirstStart {
 		p.window.MarkWhole()
 	}
@@ -36,9 +35,6 @@ func (p *Peer) takeWindow(t *term, in incoming) params.Work {
 }
 
 func (p *Peer) tickKeeper(t *term) {
-	if p.working {
-		p.calendar.worked[p.feed.Epoch] = true
-	}
 	if t.keeper == nil {
 		if p.current && t == p.inForce() { // Nothing can have been lost while the network keeps nothing.
 			p.window.MarkWhole()
@@ -46,13 +42,4 @@ func (p *Peer) tickKeeper(t *term) {
 		return
 	}
 	p.perform(t, t.keeper.Tick(p.now, p.heard, len(p.terms) == 1))
-}
-
-// renew files a late report under today's date, unless that is of no use. It returns false if that must be tried again.
-func (p *Peer) renew(late evidence.Report) bool {
-	to := p.inForce()
-	if !to.seated() || !to.rules.Renews(to.rules.EpochOf(late.Original()), p.now.Epoch) {
-		return true
-	}
-	return p.file(to, late.Renew(p.cfg.Network, to.seat.Key, p.now.Wall), false)
 }

@@ -3,69 +3,50 @@ package reporter
 // This file has what waits for the pace.
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
-	"slices"
-	"time"
-
-	"github.com/samber/lo"
-
+	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// sendFirstTries sends reports in the order in which they came, while all can still be in time.
-//
-// Beyond that some may never go, and an item counts only if several holders send it. So all holders then keep one order:
-// the newest epoch first, and in each the items by their lots. Whatever share of its mail a holder gets out, the others send that share too.
+// sendFirstTries sends the oldest mail first. That is the same order at every holder, so an item's reports arrive together.
 func (r *Reporter) sendFirstTries() {
-	byLots, room := false, int(max(1, r.now.Tempo))*2*params.TickReports/r.usualPaths()
-	try := func(a *attempt) {
-		if r.try(a) {
-			r.tries.Spend(r.now.Mono, 1)
-			room--
-		}
-	}
-	for b := range r.openBooks {
-		byLots = byLots || b.surplus.Len() > 0 || b.heldBack > 0 && b.ready.Len() > 0 && r.now.Mono-b.ready.Front().came > r.seat.EpochLength()*3/4
-	}
-	for b := range r.openBooks {
-		for b.ready.Len() > 0 && (byLots || room > 0 && r.mayTry()) {
-			if a := b.ready.Pop(); byLots {
-				b.surplus.Set(time.Duration(a.lot), a)
-			} else {
-				try(a)
+	room := int(max(1, r.now.Tempo)) * 2 * params.TickReports / r.usualPaths()
+	send := func(ready *flow.FIFO[*attempt]) {
+		for ready.Len() > 0 && room > 0 && r.mayTry() {
+			if r.try(ready.Pop()) {
+				r.tries.Spend(r.now.Mono, 1)
+				r.sending, room = r.sending+1/r.seat.EpochLength().Seconds(), room-1
 			}
 		}
 	}
-	for _, b := range slices.Backward(r.books) {
-		for b.surplus.Len() > 0 && r.now.Open(b.epoch) && (!r.now.Tight || b.epoch+1 >= r.now.Epoch) && room > 0 && r.mayTry() {
-			try(b.surplus.Pop())
-		}
+	for b := range r.openBooks {
+		send(&b.express)
 	}
-}
-
-// lotOf is the same at every holder. It moves on with each epoch, so that no item is always last.
-func lotOf(item evidence.Item, epoch uint64) uint16 {
-	const goldenStep = 40503
-	name := sha256.Sum256([]byte(item))
-	return binary.BigEndian.Uint16(name[:]) + goldenStep*uint16(epoch)
-}
-
-// CountBacklog is for the end of a tick. It notes what the pace has held back, and returns how many reports have just expired unsent.
-func (r *Reporter) CountBacklog(now role.Moment) (expired uint64) {
-	for _, b := range r.books {
-		switch {
-		case now.Open(b.epoch):
-			b.heldBack = min(b.ready.Len()+b.surplus.Len(), len(b.pending))
-		case b.heldBack > 0:
-			b.heldBack = 0
-			expired += uint64(len(b.pending) - lo.CountBy(lo.Values(b.pending), (*attempt).sent))
-		}
+	r.heldBack, r.unsent = 0, 0
+	for b := range r.openBooks {
+		send(&b.ready)
+		r.heldBack += min(b.ready.Len()+b.express.Len(), len(b.pending))
+		r.unsent += min(b.ready.Len()+b.express.Len(), b.unsent)
 	}
-	return expired
 }
 
 // HeldBack returns how many reports the last tick left waiting for the pace.
-func (r *Reporter) HeldBack() int { return lo.SumBy(r.books, func(b *book) int { return b.heldBack }) }
+func (r *Reporter) HeldBack() int { return r.heldBack }
+
+// Unsent returns how many of those have had no try. The others are repeats after a cut, of which many need no more.
+func (r *Reporter) Unsent() int { return r.unsent }
+
+// Sending returns how many first tries a second it has made, over about an epoch.
+func (r *Reporter) Sending() float64 { return r.sending }
+
+// RenewalRoom returns how many more renewals may be on their way. Each that is saved makes room for two,
+// so they come no faster than committees have just shown that they can sign.
+func (r *Reporter) RenewalRoom(now role.Moment) int {
+	room := params.FirstRenewals
+	for _, b := range r.books {
+		if now.Open(b.epoch) {
+			room += 2*b.renewed - b.renewals
+		}
+	}
+	return room
+}

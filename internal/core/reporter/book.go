@@ -23,10 +23,12 @@ type book struct {
 	pending        map[[32]byte]*attempt // by digest
 	// ready has the reports that are to go at once. While the clock says that the epoch
 	// has closed they wait here, and are not given up: the clock may be put right.
-	ready    flow.FIFO[*attempt]
-	surplus  flow.Timers[*attempt] // has them instead in a long backlog, by their lots
-	heldBack int                   // of those, after the last tick while the epoch was open
-	deposits map[int]*deposit      // by committee
+	// express has those of them that go before all others.
+	ready, express flow.FIFO[*attempt]
+	unsent         int // of the pending
+	// renewals counts those that it has had, and renewed those of them that need no more tries.
+	renewals, renewed int
+	deposits          map[int]*deposit // by committee
 }
 
 type record struct {
@@ -80,12 +82,12 @@ func (r *Reporter) openBooks(yield func(*book) bool) {
 }
 
 // of yields the places of an item's records, one for each source, in the order of their coming. A nil book is empty, here and in find.
-func (b *book) of(item evidence.Item) iter.Seq[int32] {
+func (b *book) of(item uint64) iter.Seq[int32] {
 	return func(yield func(int32) bool) {
 		if b == nil {
 			return
 		}
-		for i, more := b.byItem[store.Key(item)]; more; more = i != 0 {
+		for i, more := b.byItem[item]; more; more = i != 0 {
 			if !b.records[i].lost && !yield(i) {
 				return
 			}
@@ -94,12 +96,10 @@ func (b *book) of(item evidence.Item) iter.Seq[int32] {
 	}
 }
 
-// first leaves out a renewal, which is no sighting.
+// first leaves out renewals, which are no sightings, and have keys of their own.
 func (b *book) first(item evidence.Item) (int32, bool) {
-	for index := range b.of(item) {
-		if b.records[index].source != evidence.RenewalMark {
-			return index, true
-		}
+	for index := range b.of(store.Key(item)) {
+		return index, true
 	}
 	return 0, false
 }
@@ -120,15 +120,19 @@ func (r *Reporter) add(report evidence.Report, epoch uint64, ref store.Ref, send
 	}
 	b, digest, sampled := r.book(epoch), report.Digest(), r.seat.Rules.Sampled(report)
 	index := int32(len(b.records))
-	if others := slices.Collect(b.of(report.Item)); len(others) > 0 {
+	item, source := r.seat.KeyOf(report)
+	if others := slices.Collect(b.of(item)); len(others) > 0 {
 		b.records[others[len(others)-1]].next = index
 	} else {
-		b.byItem[store.Key(report.Item)] = index
+		b.byItem[item] = index
 	}
-	b.records = append(b.records, record{term: rules.TermOf(digest), report: ref, source: uint8(report.Source()), unsampled: !sampled})
+	b.records = append(b.records, record{term: rules.TermOf(digest), report: ref, source: uint8(source), unsampled: !sampled})
 	if sampled {
-		b.pending[digest] = &attempt{came: r.now.Mono, book: b, record: index, lot: lotOf(report.Item, epoch), digest: digest, assigned: r.seat.Rules.Assign(report.Item)}
-		send(b.pending[digest])
+		b.pending[digest] = &attempt{book: b, record: index, renewal: report.Renewed(), digest: digest, assigned: r.seat.Rules.Assign(report.Item)}
+		b.unsent++
+		if send(b.pending[digest]); report.Renewed() {
+			b.renewals++
+		}
 	}
 }
 
@@ -138,6 +142,9 @@ func (r *Reporter) add(report evidence.Report, epoch uint64, ref store.Ref, send
 // fallbacks have saved an item's reports, the earliest of those is a keeper for every holder.
 func (a *attempt) widen(now time.Duration, keepers int) {
 	b, term := a.book, rules.TermOf(a.digest)
+	if !a.sent() && !a.ended {
+		b.unsent--
+	}
 	for ; a.keepers < min(keepers, a.assigned.Choices()); a.keepers++ {
 		committee, part := a.assigned.Committee(a.keepers), min(a.keepers, beyondTwin)
 		if b.deposits[committee] == nil {

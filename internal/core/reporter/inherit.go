@@ -13,13 +13,21 @@ func (r *Reporter) inherit(a *attempt) {
 	if a.ended || !a.sent() || record.inherited || !r.seat.Rules.Continues(a.book.epoch) {
 		return
 	}
+	if r.savedUnderAny(a.book.epoch, record.term) {
+		record.inherited = true
+		a.end()
+	}
+}
+
+// savedUnderAny says whether some version's committee has signed for a report.
+func (r *Reporter) savedUnderAny(epoch, term uint64) bool {
 	for other := range r.AllSeats {
-		b := other.book(a.book.epoch)
-		if index, found := b.find(record.term); found && b.records[index].saved() {
-			record.inherited = true
-			a.end()
+		b := other.book(epoch)
+		if index, found := b.find(term); found && b.records[index].saved() {
+			return true
 		}
 	}
+	return false
 }
 
 // WantReceipt has a report whose tries have ended so ask for this version's receipt after all.

@@ -24,34 +24,19 @@ type Member interface {
 	StoredOf(item evidence.Item, epoch uint64) (holders int)
 }
 
-// Holder has the peer's own reports.
-type Holder interface {
-	Epochs(yield func(uint64) bool)
-	Held(epoch uint64) int
-	Own(epoch uint64, i int) (evidence.Report, bool)
-	Saved(epoch uint64, i int) bool
-}
-
 // Keeper is the role under one roster version that has a window.
 type Keeper struct {
-	// Worked has the epochs in which the peer saw a jury at work.
-	Worked map[uint64]bool
-	// Renew takes a report of the peer's own that may have had no chance of a listing while it was fresh. It returns false if that must be tried again.
-	Renew func(evidence.Report) bool
-
 	seat   role.Seat
 	store  *Store
 	member Member
-	holder Holder
 	// holders counts the members, and the former keys whose reports still count.
 	holders int
 	random  *rand.Rand
 
-	read     map[uint64]int     // how far each of the member's epochs has been taken
-	readOwn  map[uint64]reading // and of the holder's
-	lagging  bool               // there is more of them than the last tick took
-	lagsIn   uint64             // from this epoch on
-	partners []*partner         // mates first
+	read     map[uint64]int // how far each of the member's epochs has been taken
+	lagging  bool           // there is more of them than the last tick took
+	lagsIn   uint64         // from this epoch on
+	partners []*partner     // mates first
 	views    map[uint64]*view
 	sweptTo  uint64 // the views of earlier epochs have gone
 
@@ -67,8 +52,8 @@ type Keeper struct {
 }
 
 // NewKeeper returns one that has not caught up.
-func NewKeeper(seat role.Seat, s *Store, m Member, h Holder, random *rand.Rand, now role.Moment) *Keeper {
-	k := &Keeper{seat: seat, store: s, member: m, holder: h, random: random, read: map[uint64]int{}, readOwn: map[uint64]reading{}, views: map[uint64]*view{}}
+func NewKeeper(seat role.Seat, s *Store, m Member, random *rand.Rand, now role.Moment) *Keeper {
+	k := &Keeper{seat: seat, store: s, member: m, random: random, read: map[uint64]int{}, views: map[uint64]*view{}}
 	k.CatchUpAnew(now)
 	k.levelIn = s.levelIn[seat.Rules.Roster.Version]
 	s.run = cmp.Or(s.run, random.Uint64())
@@ -97,7 +82,6 @@ func (k *Keeper) firstKept() uint64 { return rules.Before(k.store.oldest, k.seat
 // Tick does what is due. alone says that the peer serves no other version.
 func (k *Keeper) Tick(now role.Moment, heard func(roster.ID) bool, alone bool) role.Output {
 	k.takeStored(now)
-	k.takeLate(now)
 	for _, p := range k.partners {
 		if now.Mono >= p.askAt && now.Connected && !now.ClockIsWrong && !k.retired(now) && heard(p.id) {
 			ask, _ := k.ask(now, p)
@@ -151,6 +135,15 @@ func (k *Keeper) takeStored(now role.Moment) {
 
 // FirstUntaken returns the first of the member's epochs that the keeper has not read to its end, if there is one.
 func (k *Keeper) FirstUntaken() (epoch uint64, found bool) { return k.lagsIn, k.lagging }
+
+// Keep takes a report of the peer's own, for its partners to fetch. It says whether the window has it.
+func (k *Keeper) Keep(now role.Moment, r evidence.Report) bool {
+	kept, _ := k.take(now, []evidence.Report{r})
+	if len(kept) > 0 {
+		k.noteGrowth(now, r.Item, kept[0].epoch)
+	}
+	return k.store.has(k.store.recordOf(r, k.signerOf(r)))
+}
 
 // take keeps those of some reports that are new, true and within their holders' rooms. It returns them, and how many it verified.
 func (k *Keeper) take(now role.Moment, reports []evidence.Report) (kept []*record, verified int) {

@@ -38,7 +38,7 @@ type house struct {
 	down    bool
 }
 
-// stored stands for a member, and for a holder without mail.
+// stored stands for a member.
 type stored map[uint64][]evidence.Report
 
 func (s stored) StoredEpochs() []uint64 { return slices.Sorted(maps.Keys(s)) }
@@ -56,13 +56,6 @@ func (s stored) StoredSince(epoch uint64, from int) ([]evidence.Report, int) {
 	next := min(len(s[epoch]), from+rules.MaxBatchReports)
 	return s[epoch][from:next], next
 }
-
-func (stored) Epochs(func(uint64) bool) {}
-
-func (stored) Held(uint64) int { return 0 }
-
-func (stored) Saved(uint64, int) bool                  { return false }
-func (stored) Own(uint64, int) (evidence.Report, bool) { return evidence.Report{}, false }
 
 func lasting(epochs int) roster.Window {
 	return roster.Window{Seconds: epochs * int(rulestest.Epoch.Seconds())}
@@ -89,7 +82,7 @@ func (w *town) seat(h *house, s *Store) {
 	seat := role.Seat{Rules: w.net.Version, Router: route.NewRouter(w.net.Layout, h.id), Self: h.id}
 	h.fresh = stored{}
 	if h.down = seat.Router == nil; !h.down {
-		h.Keeper = NewKeeper(seat, s, h.fresh, h.fresh, w.random, w.now(h))
+		h.Keeper = NewKeeper(seat, s, h.fresh, w.random, w.now(h))
 	}
 }
 

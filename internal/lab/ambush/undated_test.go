@@ -250,7 +250,7 @@ func signLiveClaimsFirst(t *testing.T, restarts bool) {
 }
 
 // A node restarts twice in a long cut, so that its oldest claim is from the log. The others take it some ticks to sign once it is back.
-func TestClaimsThatHaveExpiredUnsignedAreDroppedAndCountInNoLaterEpoch(t *testing.T) {
+func TestClaimsThatHaveExpiredUnsignedAreKeptAndCountInNoLaterEpoch(t *testing.T) {
 	const holder, backlog = 0, 6000
 	a := newArena(t, 9, 10*time.Second)
 	a.parted = func(x, y roster.ID) bool { return x == holder || y == holder }
@@ -267,7 +267,7 @@ func TestClaimsThatHaveExpiredUnsignedAreDroppedAndCountInNoLaterEpoch(t *testin
 	}
 	take()
 	a.run(8 * a.Genesis.Epoch)
-	if pending := a.peers[holder].Status(a.now(holder)).PendingReports; pending > 1 {
+	if pending := a.peers[holder].Status(a.now(holder)).PendingReports; pending != 1+backlog {
 		t.Errorf("after eight epochs it holds %d claims", pending)
 	}
 	last, taken := take()[backlog-1], a.epoch()

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/lab/history"
@@ -119,6 +121,12 @@ func (n *node) Deliver(mail []history.Item) (client.Results, error) {
 		if sightings[i].Item = parse(m); !isClaim(sightings[i]) {
 			sightings[i].Evidence = source.Stamp(w.signer, sightings[i].Item.Fingerprint(), n.id, sent)
 		}
+	}
+	if full := c.machine.Screen(c.now(), lo.Map(sightings, func(r evidence.Report, _ int) evidence.Item { return r.Item }), c.mailWaiting); full != nil {
+		if err := c.spend(times(len(mail), priceObservation)); err != nil {
+			return client.Results{}, err
+		}
+		return client.Results{}, c.refuse(full)
 	}
 	left := len(mail)
 	c.mailWaiting += left

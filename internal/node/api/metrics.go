@@ -28,6 +28,7 @@ func (s *server) metrics(*http.Request) (any, error) {
 	add("gauge", "held", "Items that this peer holds.", status.Held)
 	add("gauge", "pending_reports", "Its own reports that are not yet saved.", status.PendingReports)
 	add("gauge", "held_back_reports", "Those of them that wait until the network can carry them.", status.HeldBack)
+	add("gauge", "refusing_mail", "1 while it has no room for more mail.", bit(status.Refusing))
 	add("gauge", "pace", "How many reports a second the network takes from each peer.", status.Pace)
 	add("gauge", "tempo", "How many times longer than usual ticks and turns are.", status.Tempo)
 	add("gauge", "tallied_reports", "Others' reports that it keeps as a member.", status.TalliedReports)

@@ -11,6 +11,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/network/sig/sigtest"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -43,6 +44,8 @@ func (w *wrongClock) Observe(clock.Time, evidence.Item, []byte) (uint64, error) 
 	w.held++
 	return 0, peer.ErrHeld
 }
+
+func (*wrongClock) Screen(clock.Time, []evidence.Item, int) error { return nil }
 
 func (*wrongClock) TickGoesFirst(int) bool { return false }
 
@@ -146,5 +149,27 @@ func TestMailWaitsForAStarvedPeersTicksButNotForEver(t *testing.T) {
 				t.Errorf("with ticks first for %v, the peer was given %d, %v early, and the error is %v", wait, m.held, time.Until(m.until), err)
 			}
 		})
+	}
+}
+
+// twoSources is a peer that has saved an item's stamp from source 0.
+type twoSources struct {
+	retiring
+	pending []int
+}
+
+func (m twoSources) Report(evidence.Item, uint64) (peer.Report, bool) {
+	return peer.Report{Report: m.held, State: peer.Saved, Epoch: 6, PendingSources: m.pending}, true
+}
+
+func TestAStampIsNotSavedByAnotherSourcesReceipt(t *testing.T) {
+	n := rulestest.NewDistrustful(sigtest.Backend{}, 4)
+	stamp := &sighting{item: rulestest.Item(1), epoch: 6}
+	stamp.Evidence = n.StampBy(1, stamp.item, 0, 6).Evidence
+	for want, pending := range map[string][]int{peer.Pending: {1}, peer.Saved: nil} {
+		m := twoSources{retiring{next: n.Roster, held: n.Report(stamp.item, 0, 6)}, pending}
+		if got := (&server{genesis: n.Genesis}).stateOf(m, stamp); got != want {
+			t.Errorf("with the sources %v pending, it is %s", pending, got)
+		}
 	}
 }

@@ -60,7 +60,7 @@ func routes() []route {
 		request: client.Observations{}, answer: client.Results{},
 		refusals: map[int]string{
 			http.StatusRequestEntityTooLarge: "The batch is too large.",
-			http.StatusTooManyRequests:       "Mail is coming faster than the node's fixed rate. Send the batch again after Retry-After.",
+			http.StatusTooManyRequests:       "Mail is coming faster than the node's fixed rate, or than the network can carry it. Send the batch again after Retry-After.",
 			http.StatusInsufficientStorage:   "The node's disk has failed.",
 		},
 	}, {

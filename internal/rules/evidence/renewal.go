@@ -12,7 +12,7 @@ import (
 const (
 	// RenewalMark is a renewal's first byte. No source has that place, and no claim those marks.
 	RenewalMark = 255
-	// RenewalBytes is its length, with the original evidence that it ends with.
+	// RenewalBytes is its length, with the original evidence that it ends with, unless that has a draw.
 	RenewalBytes = 2 * Bytes
 
 	renewalDomain sig.Domain = "renewal"
@@ -20,7 +20,7 @@ const (
 
 // Renewed says whether the evidence is a renewal.
 func (r Report) Renewed() bool {
-	return len(r.Evidence) == RenewalBytes && r.Evidence[0] == RenewalMark
+	return len(r.Evidence) >= RenewalBytes && r.Evidence[0] == RenewalMark
 }
 
 // Original returns the report without any renewal.
@@ -31,8 +31,8 @@ func (r Report) Original() Report {
 	return r
 }
 
-// Renew returns the report under a renewal of some date. No count rests on
-// tickets where there is a window, so the original's first byte takes the ticket's place.
+// Renew returns the report under a renewal of some date. The original's
+// ticket stands for both, so its first byte takes the place of the renewal's.
 func (r Report) Renew(net *sig.Network, key *sig.PrivateKey, at time.Time) Report {
 	original := r.Original()
 	terms := Terms{Source: RenewalMark, Date: at, Ticket: Ticket(original.Source())}.pack()
