@@ -25,6 +25,8 @@ type Account struct {
 type Asker struct {
 	Plea *Plea
 	*Request
+	// since is the least Under of the signer's requests for the key.
+	since uint64
 }
 
 // Account explains one key.
@@ -34,7 +36,7 @@ func (b *Book) Account(key string) Account {
 	var askers []Asker
 	for _, v := range b.votes[key] {
 		if v.request.Until > b.now && (v.by.counts || a.Voices.goneIn[v.by.Signer] != 0) {
-			askers = append(askers, Asker{v.by.Plea, v.request})
+			askers = append(askers, v.asker())
 		}
 	}
 	b.mu.RUnlock()

@@ -49,7 +49,10 @@ type held struct {
 type vote struct {
 	by      *held
 	request *Request
+	since   uint64 // as in an Asker
 }
+
+func (v vote) asker() Asker { return Asker{v.by.Plea, v.request, v.since} }
 
 func (v vote) counts(now int64) bool { return v.by.counts && v.request.Until > now }
 
@@ -159,9 +162,12 @@ func (b *Book) enter(h *held) {
 		for _, key := range r.Keys {
 			votes := b.votes[key]
 			if n := len(votes); n == 0 || votes[n-1].by != h {
-				b.votes[key] = append(votes, vote{h, r})
-			} else if r.Until > votes[n-1].request.Until {
-				votes[n-1].request = r
+				b.votes[key] = append(votes, vote{h, r, r.Under})
+			} else {
+				v := &votes[n-1]
+				if v.since = min(v.since, r.Under); r.Until > v.request.Until {
+					v.request = r
+				}
 			}
 		}
 	}
@@ -209,7 +215,7 @@ func (b *Book) judgeKey(key string) {
 func (b *Book) askers(key string) iter.Seq[Asker] {
 	return func(yield func(Asker) bool) {
 		for _, v := range b.votes[key] {
-			if v.request.Until > b.now && !yield(Asker{v.by.Plea, v.request}) {
+			if v.request.Until > b.now && !yield(v.asker()) {
 				return
 			}
 		}

@@ -88,11 +88,12 @@ func TestRevising(t *testing.T) {
 		changes []Change
 		want    []Change
 	}{
-		"asking again renews":              {[]Change{asks(day, "a", "b"), asks(2*day, "a", "b")}, []Change{asks(2*day, "a", "b")}},
-		"one key does not cut a message's": {[]Change{asks(day, "a", "b"), asks(day, "a")}, []Change{asks(day, "a", "b"), asks(day, "a")}},
-		"any key undoes a message":         {[]Change{asks(day, "a", "b"), undoes("b")}, nil},
-		"a message undoes any of its keys": {[]Change{asks(day, "b"), undoes("a", "b")}, nil},
-		"another keeps a shared key":       {[]Change{asks(day, "a", "b"), asks(day, "c", "b"), undoes("a", "b")}, []Change{asks(day, "c", "b")}},
+		"asking again renews":               {[]Change{asks(day, "a", "b"), asks(2*day, "a", "b")}, []Change{asks(2*day, "a", "b")}},
+		"one key does not cut a message's":  {[]Change{asks(day, "a", "b"), asks(day, "a")}, []Change{asks(day, "a", "b"), asks(day, "a")}},
+		"any key undoes a message":          {[]Change{asks(day, "a", "b"), undoes("b")}, nil},
+		"a message undoes any of its keys":  {[]Change{asks(day, "b"), undoes("a", "b")}, nil},
+		"another with the same words stays": {[]Change{asks(day, "a", "b"), asks(day, "a", "c"), undoes("a", "c")}, []Change{asks(day, "a", "b")}},
+		"another keeps a shared key":        {[]Change{asks(day, "a", "b"), asks(day, "c", "b"), undoes("a", "b")}, []Change{asks(day, "c", "b")}},
 	} {
 		if got := rulestest.Must(a.Revise(nil, start, tc.changes...)).Again(start); fmt.Sprint(got) != fmt.Sprint(tc.want) {
 			t.Errorf("%s: got %x", name, fmt.Sprint(got))
@@ -239,6 +240,10 @@ func TestANewAuthorityEndsNoClearingAndRaisesTheBarForNewOnes(t *testing.T) {
 	b.SetVoices(r.voices())
 	ask("after")
 	expect(t, b, "before")
+	for _, renewal := range []Change{asks(2*day, "before"), asks(3*day, "before", "more"), asks(4*day, "another", "before")} {
+		plead(t, b, r.authority(0), renewal)
+		expect(t, b, "before")
+	}
 }
 
 func TestUndoingAFingerprintLeavesTheMessagesThatHaveIt(t *testing.T) {

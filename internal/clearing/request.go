@@ -10,6 +10,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -89,26 +91,33 @@ func NewChange(keys [][]byte, reason string, now time.Time, life time.Duration, 
 	return c, c.check()
 }
 
-// applyTo replaces the requests for the same message that this one covers.
-//
-// Undoing takes back those that begin with one of its keys. Failing that, any key will do that only one request has.
+// within says whether another request has all of this one's keys.
+func (r Request) within(other Request) bool { return lo.Every(other.Keys, r.Keys) }
+
+// applyTo replaces the requests for the same message that this one covers. A renewal keeps the version of what it renews.
 func (c Change) applyTo(requests []Request) ([]Request, error) {
-	named := map[string]bool{}
-	for _, key := range c.Keys {
-		named[key] = true
-	}
 	if c.Undo {
-		return c.undo(requests, func(r Request) bool { return named[r.Keys[0]] })
+		return c.undo(requests)
 	}
-	covered := func(r Request) bool {
-		return r.Keys[0] == c.Keys[0] && !slices.ContainsFunc(r.Keys, func(key string) bool { return !named[key] })
+	for _, r := range requests {
+		if c.within(r) {
+			c.Under = min(c.Under, r.Under)
+		}
 	}
+	covered := func(r Request) bool { return r.Keys[0] == c.Keys[0] && r.within(c.Request) && r.Under >= c.Under }
 	return append(slices.DeleteFunc(requests, covered), c.Request), nil
 }
 
-func (c Change) undo(requests []Request, named func(Request) bool) ([]Request, error) {
-	if slices.ContainsFunc(requests, named) {
-		return slices.DeleteFunc(requests, named), nil
+// undo takes back the requests that fit best. Where it could mean either of two messages, it takes back neither.
+func (c Change) undo(requests []Request) ([]Request, error) {
+	for _, fits := range []func(Request) bool{
+		func(r Request) bool { return r.within(c.Request) && c.within(r) },
+		func(r Request) bool { return r.within(c.Request) },
+		func(r Request) bool { return len(c.Keys) == 1 && r.Keys[0] == c.Keys[0] }, // one row of `clear --list`
+	} {
+		if slices.ContainsFunc(requests, fits) {
+			return slices.DeleteFunc(requests, fits), nil
+		}
 	}
 	has := func(r Request) bool { return slices.Contains(r.Keys, c.Keys[0]) }
 	first := slices.IndexFunc(requests, has)
