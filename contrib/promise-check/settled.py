@@ -41,11 +41,11 @@ def lose_late_mail(h: History) -> None:
 async def long_faults(net: Network, c: Clients, dice: Random) -> None:
     """Up to four relays are cut off for 8 to 16 epochs, and restart meanwhile. Copies of new, repeated and listed items come on both sides."""
     async def mail_for_an_epoch() -> None:
-        for _ in range(2):
+        for _ in range(3):
             items.append(c.item(dice))
             c.tracked[items[-1]] = inf
         for _ in range(EPOCH_S * 2):
-            await c.deliver(dice.choice(net.all), dice.choice(items[-dice.randint(1, len(items)):]))
+            await c.deliver(dice.choice(net.all), dice.choice(items[-dice.choice([3, 3, 3, 6]):]))
             await sleep(0.45)
 
     items: list[str] = []
