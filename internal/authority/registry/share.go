@@ -76,6 +76,11 @@ func (r *Registry) shareOf(c change.Change) *share {
 	return nil
 }
 
+// CheckSeat reports why a dropped peer has no seat to return to.
+func (r *Registry) CheckSeat(key sig.PublicKey) error {
+	return r.checkRoom(change.Change{Kind: change.Return, Key: key}, 0)
+}
+
 // checkRoom reports why a request cannot be granted after so many others that add to the same share.
 func (r *Registry) checkRoom(c change.Change, others int) error {
 	s, more := r.shareOf(c), others+1

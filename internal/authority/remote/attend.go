@@ -123,7 +123,9 @@ func (a attendant) checkIn(ctx context.Context, authority Contact, key *sig.Priv
 		}
 		return jitter(seekEvery * a.epoch)
 	}
-	if err == nil && answer.Dropped != "" {
+	if err == nil && answer.Dropped != "" && answer.Refusal != "" {
+		a.log.Warn("an authority says that this peer was dropped, and its seat is taken; stop it, and give `tallyfold join` a new invitation", "authority", authority.Address)
+	} else if err == nil && answer.Dropped != "" {
 		a.log.Warn("an authority says that this peer was dropped for absence; applying to return", "authority", authority.Address)
 		own, _ := card.New(key, card.Peer, answer.Dropped) // The authority says so if the address will not do.
 		_, err = c.Greet(ctx, Hello{Request: &change.Change{Kind: change.Return, Key: own.Key, Card: &own}}, a.directory, a.rosters)

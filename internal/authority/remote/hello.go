@@ -38,6 +38,7 @@ type Hello struct {
 
 	Latest   uint64 `json:"latest,omitempty"`   // a running member's latest roster version
 	Protocol int    `json:"protocol,omitempty"` // the newest that it speaks
+	Epoch    uint64 `json:"epoch,omitempty"`    // by its clock
 	// Searched says that the caller has just dialled those whom an Answer missed. Notes has what they gave.
 	Searched bool        `json:"searched,omitempty"`
 	Notes    []link.Note `json:"notes,omitempty"`

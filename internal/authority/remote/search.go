@@ -4,6 +4,7 @@ package remote
 
 import (
 	"context"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -16,14 +17,14 @@ const MaxSought = 64
 
 // CheckIn is Greet for a running member. If the authority misses others, it dials them, and brings it their notes.
 func (c *Client) CheckIn(ctx context.Context, contacts *Directory, rosters Rosters) (Answer, error) {
-	hello := Hello{Protocol: link.NewestProtocol}
+	hello := Hello{Protocol: link.NewestProtocol, Epoch: contacts.genesis.EpochAt(time.Now())}
 	if chain := rosters.Chain(); chain != nil {
 		hello.Latest = chain.Latest().Version
 	}
 	answer, err := c.Greet(ctx, hello, contacts, rosters)
 	if err == nil && len(answer.Missing) > 0 {
 		notes := search(ctx, contacts.genesis, rosters.Chain().Latest(), answer.Missing)
-		_, err = c.hello(ctx, Hello{Searched: true, Notes: notes})
+		_, err = c.hello(ctx, Hello{Epoch: hello.Epoch, Searched: true, Notes: notes})
 	}
 	return answer, err
 }

@@ -63,6 +63,21 @@ func approved(dir string, applicant sig.PublicKey) bool {
 	return exists(filepath.Join(dir, approvedDir, applicant.String()))
 }
 
+// spendApprovals forgets those of the members, so that one who is expelled needs another.
+func (s *service) spendApprovals() (err error) {
+	entries, _ := os.ReadDir(filepath.Join(s.Dir, approvedDir)) // There may be none.
+	for _, entry := range entries {
+		var key sig.PublicKey
+		if key.UnmarshalText([]byte(entry.Name())) != nil {
+			continue
+		}
+		if _, admitted := s.base.Find(key); admitted {
+			err = errors.Join(err, os.Remove(filepath.Join(s.Dir, approvedDir, entry.Name())))
+		}
+	}
+	return err
+}
+
 func exists(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil

@@ -78,6 +78,9 @@ func (s *service) checkIn(key sig.PublicKey, hello remote.Hello) remote.Answer {
 		answer.Missing = s.attend(id, hello, time.Now())
 	}
 	answer.Latest, answer.Dropped = s.base.Roster.Version, s.registry.LastAddress(key)
+	if err := s.registry.CheckSeat(key); err != nil && answer.Dropped != "" && hello.Request == nil {
+		answer.Refusal = err.Error()
+	}
 	answer.Next = s.checkInEvery()
 	return answer
 }
@@ -96,7 +99,7 @@ func (s *service) consider(ctx context.Context, from sig.PublicKey, c change.Cha
 	if s.needsRecords(c) {
 		return "fetching its records from the other authorities", nil
 	}
-	if c.Kind == change.Join && s.registry.Dropped(c.Key) {
+	if c.Kind == change.Join && s.registry.Dropped(c.Key) && s.registry.CheckSeat(c.Key) == nil {
 		c.Kind, c.Pass = change.Return, nil
 	}
 	if err := s.registry.Screen(c, time.Now()); err != nil {

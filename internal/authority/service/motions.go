@@ -76,10 +76,10 @@ func Withdraw(dir string, c change.Change) error {
 
 // readMotions returns the votes that stand, or with asideSuffix those that were set aside.
 func readMotions(dir, suffix string) (motions []motion, err error) {
-	paths, _ := fs.Glob(os.DirFS(dir), motionsDir+"/*.json"+suffix) // The pattern is well formed.
-	for _, path := range paths {
+	names, err := disk.Names(filepath.Join(dir, motionsDir), ".json"+suffix)
+	for _, name := range names {
 		var m motion
-		found, failure := load(filepath.Join(dir, path), &m)
+		found, failure := load(filepath.Join(dir, motionsDir, name), &m)
 		if err = errors.Join(err, failure); found {
 			motions = append(motions, m)
 		}

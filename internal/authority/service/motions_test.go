@@ -70,6 +70,17 @@ func TestARestoredAuthorityCarriesNoVoteThatHasEnded(t *testing.T) {
 	}
 }
 
+// The tar of macOS leaves such a file beside each.
+func TestAHiddenFileIsNoVote(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, 1)
+	m.expel(5, 0)
+	check(t, os.WriteFile(filepath.Join(m.folder(0), motionsDir, "._expel.json"), []byte{0, 5, 22, 7}, 0o600))
+	if !m.sit(3, m.open(0)) {
+		t.Error("it makes no version")
+	}
+}
+
 func TestTheBallotOfASilentAuthorityLapses(t *testing.T) {
 	t.Parallel()
 	m := newMeeting(t, 4)
@@ -126,6 +137,12 @@ func TestAnAuthorityThatIsCutOffDoesNotReseed(t *testing.T) {
 		s = m.open(0)
 	}
 	m.sit(2, s)
+	for id := range roster.ID(6) {
+		s.attend(id, remote.Hello{Latest: 1, Epoch: 2}, m.now)
+	}
+	if m.sit(2, s) {
+		t.Fatal("it reseeds, though its clock is far ahead of the members'")
+	}
 	if checkIn(3); !m.sit(1, s) {
 		t.Error("it does not reseed once half have checked in")
 	}

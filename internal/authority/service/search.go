@@ -16,7 +16,11 @@ import (
 
 // attend takes a member's check-in, and returns those for whom it must search before that counts in full.
 func (s *service) attend(id roster.ID, hello remote.Hello, now time.Time) (sought []roster.ID) {
-	if s.checkedIn[id] = now; hello.Protocol >= change.NamesTrust && s.upgraded != nil {
+	// With a clock that has leapt ahead, it would date a version so late that it held up all others.
+	if hello.Epoch == 0 || hello.Epoch+roster.Notice >= s.Genesis.EpochAt(now) {
+		s.checkedIn[id] = now
+	}
+	if hello.Protocol >= change.NamesTrust && s.upgraded != nil {
 		s.upgraded[id] = true
 	}
 	if s.session != nil && !s.awake && hello.Latest == s.base.Roster.Version {
