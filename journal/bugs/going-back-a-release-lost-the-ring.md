@@ -13,3 +13,5 @@ One empty file with a later name would have been less work, but the old program'
 An authority of 958722a reads no mark, and stops only at a roster that it cannot decode.
 
 **Tests.** The end of `upgrade.TestARunningNetworkIsUpgradedNodeByNode`, for each release; `wal.TestTheLastFormatOpensWholeAndIsRenamedWhereverThatIsCutShort`. The golden tests in `e2e/upgrade` now open 32c8f12's folders too.
+
+**What is left.** If every member's folder loses `ring.v1` at once, each takes itself for restored, and tallies are stale. But a listing that was only in the rings is then on no disk, and is denied.
