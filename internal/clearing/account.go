@@ -25,8 +25,6 @@ type Account struct {
 type Asker struct {
 	Plea *Plea
 	*Request
-	// since is the least Under of the signer's requests for the key.
-	since uint64
 }
 
 // Account explains one key.

@@ -49,10 +49,9 @@ type held struct {
 type vote struct {
 	by      *held
 	request *Request
-	since   uint64 // as in an Asker
 }
 
-func (v vote) asker() Asker { return Asker{v.by.Plea, v.request, v.since} }
+func (v vote) asker() Asker { return Asker{v.by.Plea, v.request} }
 
 func (v vote) counts(now int64) bool { return v.by.counts && v.request.Until > now }
 
@@ -162,12 +161,9 @@ func (b *Book) enter(h *held) {
 		for _, key := range r.Keys {
 			votes := b.votes[key]
 			if n := len(votes); n == 0 || votes[n-1].by != h {
-				b.votes[key] = append(votes, vote{h, r, r.Under})
-			} else {
-				v := &votes[n-1]
-				if v.since = min(v.since, r.Under); r.Until > v.request.Until {
-					v.request = r
-				}
+				b.votes[key] = append(votes, vote{h, r})
+			} else if r.Until > votes[n-1].request.Until {
+				votes[n-1].request = r
 			}
 		}
 	}

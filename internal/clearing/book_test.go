@@ -244,6 +244,8 @@ func TestANewAuthorityEndsNoClearingAndRaisesTheBarForNewOnes(t *testing.T) {
 		plead(t, b, r.authority(0), renewal)
 		expect(t, b, "before")
 	}
+	plead(t, b, r.authority(0), undoes("before", "more"))
+	expect(t, b, "before")
 }
 
 func TestUndoingAFingerprintLeavesTheMessagesThatHaveIt(t *testing.T) {
@@ -255,6 +257,9 @@ func TestUndoingAFingerprintLeavesTheMessagesThatHaveIt(t *testing.T) {
 	}
 	if _, err := a.Revise(left, start, undoes("hint")); err == nil || !strings.Contains(err.Error(), "several messages share") {
 		t.Errorf("undoing it again: %v", err)
+	}
+	if _, err := a.Revise(left, start, undoes("a", "another link")); !errors.Is(err, ErrNotAsked) {
+		t.Errorf("undoing another message with the same words: %v", err)
 	}
 }
 

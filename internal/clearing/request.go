@@ -94,17 +94,17 @@ func NewChange(keys [][]byte, reason string, now time.Time, life time.Duration, 
 // within says whether another request has all of this one's keys.
 func (r Request) within(other Request) bool { return lo.Every(other.Keys, r.Keys) }
 
-// applyTo replaces the requests for the same message that this one covers. A renewal keeps the version of what it renews.
+// applyTo replaces the requests for the same message that this one covers. It renews each that it shares a key with, and so keeps their version.
 func (c Change) applyTo(requests []Request) ([]Request, error) {
 	if c.Undo {
 		return c.undo(requests)
 	}
 	for _, r := range requests {
-		if c.within(r) {
+		if lo.Some(r.Keys, c.Keys) {
 			c.Under = min(c.Under, r.Under)
 		}
 	}
-	covered := func(r Request) bool { return r.Keys[0] == c.Keys[0] && r.within(c.Request) && r.Under >= c.Under }
+	covered := func(r Request) bool { return r.Keys[0] == c.Keys[0] && r.within(c.Request) }
 	return append(slices.DeleteFunc(requests, covered), c.Request), nil
 }
 
@@ -124,8 +124,8 @@ func (c Change) undo(requests []Request) ([]Request, error) {
 	if first < 0 {
 		return nil, fmt.Errorf("%w: no request of yours has %x", ErrNotAsked, c.Keys[0])
 	}
-	if slices.ContainsFunc(requests[first+1:], has) {
-		return nil, fmt.Errorf("%w: several messages share %x; name one as `clear --list` does, such as %x", ErrNotAsked, c.Keys[0], requests[first].Keys[0])
+	if len(c.Keys) > 1 || slices.ContainsFunc(requests[first+1:], has) {
+		return nil, fmt.Errorf("%w: several messages share %x; name the request as `clear --list` does, such as %x", ErrNotAsked, c.Keys[0], requests[first].Keys[0])
 	}
 	return slices.Delete(requests, first, first+1), nil
 }

@@ -57,7 +57,7 @@ func (v *Voices) carry(c Count, askers iter.Seq[Asker]) bool {
 	return c.Authorities > v.mayLie && slices.ContainsFunc(v.councils, func(then council) bool {
 		asking, remaining := 0, 0
 		for a := range askers {
-			if a.since < then.until && slices.Contains(then.Authorities, a.Plea.Signer.Authority) {
+			if a.Under < then.until && slices.Contains(then.Authorities, a.Plea.Signer.Authority) {
 				if asking++; v.heard[a.Plea.Signer] {
 					remaining++
 				}

@@ -111,6 +111,9 @@ func showAsked(change clearing.Change) func(io.Writer, client.ClearingCertificat
 	return func(w io.Writer, c client.ClearingCertificate) {
 		if change.Undo {
 			fmt.Fprintf(w, "Undone:\t%s\n", c.Fingerprint)
+			if c.Own {
+				fmt.Fprintln(w, "Still asked:\tby another request of yours; undo that fingerprint to end it")
+			}
 		} else {
 			fmt.Fprintf(w, "Asked:\t%s, of %d keys in all, until %s\n", c.Fingerprint, len(change.Keys), minute(time.Unix(change.Until, 0)))
 		}

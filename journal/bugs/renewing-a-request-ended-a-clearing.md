@@ -1,4 +1,4 @@
-# After a new authority, renewing a request ended its clearing (F20)
+# After a new authority, renewing a request ended its clearing (F20, F35)
 
 **Found by** a model that attacked the fixes to clearing, and had not written them.
 
@@ -6,7 +6,9 @@
 
 **Cause.** The fix of U6 dated each request, and a renewal got today's version.
 
-**Fix.** A renewal keeps the version of what it renews, and a signer counts for a key by its earliest request.
+**Fix.** A request keeps the version of any that it shares a key with.
+
+**A wrong guess.** At first only one with no more keys did, and a signer counted by its earliest request. The clearing then ended once that had expired and the plea was signed again (F35).
 
 **Tests.** `TestANewAuthorityEndsNoClearingAndRaisesTheBarForNewOnes`.
 
