@@ -39,7 +39,7 @@ def lose_late_mail(h: History) -> None:
 
 @scene(9, "claim", window_s=60 * EPOCH_S)
 async def long_faults(net: Network, c: Clients, dice: Random) -> None:
-    """Up to four relays are cut off for 8 to 16 epochs, and restart meanwhile. Copies of new, repeated and listed items come on both sides."""
+    """Up to four relays are cut off for 8 to 16 epochs, one of them alone, and restart meanwhile. Copies of new, repeated and listed items come on both sides."""
     async def mail_for_an_epoch() -> None:
         for _ in range(3):
             items.append(c.item(dice))
@@ -51,10 +51,10 @@ async def long_faults(net: Network, c: Clients, dice: Random) -> None:
     items: list[str] = []
     c.begin()
     await mail_for_an_epoch()
-    async with net.cut(apart := dice.sample(net.all, dice.randint(2, 4))):
+    async with net.cut(apart := dice.sample(net.all, dice.randint(2, 4))), net.cut(apart[:1]):
         for turn in range(dice.randint(8, 16)):
             if turn % 3 == 0:
-                async with net.killed([dice.choice(apart)]):
+                async with net.killed([dice.choice(apart) if turn else apart[0]]):
                     await sleep(0.5)
             await mail_for_an_epoch()
     await sleep(4 * EPOCH_S)
