@@ -25,13 +25,15 @@ func (v *Version) overdue(s Signing) (lost roster.FormerKey, is bool) {
 	return lost, is && v.Reach() >= Hold && s.Dated < lost.Until+max(v.Reach(), Handover)
 }
 
+// IsOverdue says whether a true report is dated after its holder had lost its key.
+func (v *Version) IsOverdue(s Signing) bool {
+	_, is := v.overdue(s)
+	return is
+}
+
 // mayBeFiled says whether a true report can get receipts under this version.
 func (v *Version) mayBeFiled(r evidence.Report) bool {
-	if v.Roster.Former == nil {
-		return true
-	}
-	_, overdue := v.overdue(v.SigningOf(r.Original()))
-	return !overdue
+	return v.Roster.Former == nil || !v.IsOverdue(v.SigningOf(r.Original()))
 }
 
 // AsOverdue returns a claim as this version takes it if its holder signed it with a key that it did not yet know it had lost.

@@ -10,6 +10,8 @@
 
 **Not chosen.** Authorities cannot promise never to be late: whatever the last step is, they can crash or be cut off after it, and a signature cannot be taken back. Having the holder sign again needs it to keep all its mail for a week, and to be still there. Trying both keys on every claim would double the cost of a rekeyed member's mail for a week.
 
-**Tests.** `TestALateVersionVoidsNoSavedReport` (internal/lab/ambush), `TestAnOverdueReportIsNotFiledAndLingersNoLongerThanABackdatedOne` (internal/rules).
+**What it broke.** Four expelled members, who were cut off with one that stayed, got an item listed by their overdue claims alone. A member now proves such reports only beside a timely one. Liars could do as much by backdating, and the bar allows for that.
+
+**Tests.** `TestFormerMembersAloneListNothingByOverdueClaims`, `TestALateVersionVoidsNoSavedReport` (internal/lab/ambush), `TestAnOverdueReportIsNotFiledAndLingersNoLongerThanABackdatedOne` (internal/rules).
 
 **Cost.** A change of protocol. A key that has left can stand in tallies for two windows, where it was one; in proofs too, if any claims are trusted. Without a window nothing has changed, and a retired source's stamps are still void.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -82,4 +83,30 @@ func TestARelayThatReturnsUnderANewIDCountsOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Four peers are dropped in time, but are cut off with peer 2, and go on without knowing it.
+func TestFormerMembersAloneListNothingByOverdueClaims(t *testing.T) {
+	const epoch = 10 * time.Second
+	w := newTown(t, 12, epoch, withAnHour)
+	gone, rest := []roster.ID{8, 9, 10, 11}, []roster.ID{0, 1, 3, 4, 5, 6, 7}
+	w.parted = func(a, b roster.ID) bool { return slices.Contains(rest, a) != slices.Contains(rest, b) }
+	item := w.item(evidence.Claim)
+	next := w.Next(2, func(d *roster.Draft) { d.LeaveAll(map[roster.ID]bool{8: true, 9: true, 10: true, 11: true}) })
+	w.relink()
+	for _, id := range rest {
+		_ = w.peers[id].AddRoster(next.Roster)
+	}
+	w.run(2 * epoch)
+	for _, id := range gone {
+		w.say(id, carrying(scene.Shares, w.Period(w.epoch()), w.claim(item, id)), 2)
+	}
+	w.run(time.Second)
+	w.kill(gone...)
+	w.parted = nil
+	w.relink()
+	if w.within(3*epoch, func() bool { _, listed := w.peers[0].List().Lookup(item); return listed }) {
+		t.Error("an item that only former members have claimed is listed")
+	}
+	w.wantHolder(0, item, w.epoch(), 8)
 }
