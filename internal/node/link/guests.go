@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
@@ -28,8 +29,9 @@ const (
 	offerGreeting    = "tlyA"
 	pastGreeting     = "tlyP"
 
-	// MaxGuests is how many a member serves at once, and maxGuestsPerAddress how many from one
-	// IPv4 address or IPv6 /64. Further ones are refused, and try other members.
+	// MaxGuests is how many followers a member serves at once, and maxGuestsPerAddress how many from one
+	// IPv4 address or IPv6 /64. Further ones are refused, and try other members. Guests that
+	// only fetch have as many places again, since a follower that has a link must fetch too.
 	MaxGuests           = params.MaxGuests
 	maxGuestsPerAddress = 8
 
@@ -58,7 +60,7 @@ type guests struct {
 	visit    time.Duration
 
 	mu     sync.Mutex
-	places [MaxGuests]*guest
+	places [2 * MaxGuests]*guest // followers first
 	queued int
 }
 
@@ -78,14 +80,14 @@ type guest struct {
 // host serves a guest until it leaves.
 func (m *Mesh) host(tcp net.Conn, greeting string) {
 	defer tcp.Close()
-	g := m.guests.seat(m.ctx, tcp.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
+	g := m.guests.seat(m.ctx, tcp.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), greeting)
 	if g == nil {
 		m.drops.count(nil, errGuestsFull)
 		return
 	}
 	defer m.guests.leave(g)
 	context.AfterFunc(g.ctx, func() { tcp.Close() })
-	defer time.AfterFunc(m.guests.visit, g.cancel).Stop()
+	defer time.AfterFunc(m.guests.stay(), g.cancel).Stop()
 	if m.guests.budget.WaitN(g.ctx, guestHandshakeCost) != nil {
 		return
 	}
@@ -127,14 +129,21 @@ func (m *Mesh) host(tcp net.Conn, greeting string) {
 // guestVisit is when a guest must give its place up. Followers move on sooner by themselves, if they can.
 const guestVisit = time.Hour
 
+// stay differs from guest to guest, or all the links that a follower made at its start would end together.
+func (gs *guests) stay() time.Duration { return gs.visit - rand.N(gs.visit/4) }
+
 // seat returns nil if there is no room.
-func (gs *guests) seat(ctx context.Context, address netip.Addr) *guest {
+func (gs *guests) seat(ctx context.Context, address netip.Addr, greeting string) *guest {
+	places := gs.places[MaxGuests:]
+	if greeting == followerGreeting {
+		places = gs.places[:MaxGuests]
+	}
 	address = address.Unmap()
 	from, _ := address.Prefix(min(64, address.BitLen()))
 	gs.mu.Lock()
 	defer gs.mu.Unlock()
 	free, alike := -1, 0
-	for place, g := range gs.places {
+	for place, g := range places {
 		if g == nil {
 			free = place
 		} else if g.from == from {
@@ -146,7 +155,7 @@ func (gs *guests) seat(ctx context.Context, address netip.Addr) *guest {
 	}
 	g := &guest{from: from, heard: make(chan []byte), wake: make(chan struct{}, 1)}
 	g.ctx, g.cancel = context.WithCancel(ctx)
-	gs.places[free] = g
+	places[free] = g
 	return g
 }
 

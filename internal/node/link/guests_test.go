@@ -64,15 +64,31 @@ func TestGreedyFollowersGetOneBudgetAndLeaveLinksAlone(t *testing.T) {
 }
 
 func TestGuestsHaveOnlySoManyPlaces(t *testing.T) {
-	var gs guests
-	seated := 0
-	for i := range 2 * MaxGuests {
-		if gs.seat(context.Background(), netip.AddrFrom4([4]byte{192, 0, 2, byte(i)})) != nil {
-			seated++
+	for addresses, want := range map[int]int{1: maxGuestsPerAddress, 2 * MaxGuests: MaxGuests} {
+		var gs guests
+		for _, greeting := range []string{followerGreeting, pastGreeting} { // Followers leave room for their own fetches.
+			seated := 0
+			for i := range 2 * MaxGuests {
+				if gs.seat(context.Background(), netip.AddrFrom4([4]byte{192, 0, 2, byte(i % addresses)}), greeting) != nil {
+					seated++
+				}
+			}
+			if seated != want {
+				t.Errorf("%s from %d addresses: %d were seated, want %d", greeting, addresses, seated, want)
+			}
 		}
 	}
-	if seated != MaxGuests {
-		t.Errorf("%d were seated", seated)
+}
+
+func TestAFollowersLinksDoNotEndTogether(t *testing.T) {
+	gs := guests{visit: guestVisit}
+	first, last := guestVisit, time.Duration(0)
+	for range 100 {
+		stay := gs.stay()
+		first, last = min(first, stay), max(last, stay)
+	}
+	if last-first < time.Minute || last > guestVisit {
+		t.Errorf("they end after %v to %v", first, last)
 	}
 }
 

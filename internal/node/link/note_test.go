@@ -15,7 +15,8 @@ func TestAMemberGivesItsNoteThoughGuestsHoldEveryPlace(t *testing.T) {
 	member.SetNeighbours(nil)
 	member.Poll(func(Event) {})
 	for i := range MaxGuests {
-		member.guests.seat(t.Context(), netip.AddrFrom4([4]byte{192, 0, 2, byte(i)}))
+		member.guests.seat(t.Context(), netip.AddrFrom4([4]byte{192, 0, 2, byte(i)}), followerGreeting)
+		member.guests.seat(t.Context(), netip.AddrFrom4([4]byte{192, 0, 2, byte(i)}), filesGreeting)
 	}
 	began := time.Now().Truncate(time.Second)
 	member.ownNote(began.Add(-time.Minute))

@@ -44,7 +44,8 @@ func TestOnlyAPeersOwnPassGetsPastAFullHouse(t *testing.T) {
 		t.Error("one whose pass is refused is not served as a guest")
 	}
 	for i := range MaxGuests {
-		member.guests.seat(t.Context(), netip.AddrFrom4([4]byte{192, 0, 2, byte(i)}))
+		member.guests.seat(t.Context(), netip.AddrFrom4([4]byte{192, 0, 2, byte(i)}), followerGreeting)
+		member.guests.seat(t.Context(), netip.AddrFrom4([4]byte{192, 0, 2, byte(i)}), filesGreeting)
 	}
 	if peer, stranger, misdirected := served(2, 1), served(3, 1), served(2, 4); !peer || stranger || misdirected {
 		t.Errorf("served a peer: %v; a stranger: %v; a pass for another member: %v", peer, stranger, misdirected)
@@ -71,7 +72,8 @@ func TestLyingMembersKeepNoPeerFromPastListings(t *testing.T) {
 	defer honest.Close()
 	honest.SetIdentity(2, keyOf(2))
 	for i := range MaxGuests {
-		member.guests.seat(t.Context(), netip.AddrFrom4([4]byte{192, 0, 2, byte(i)}))
+		member.guests.seat(t.Context(), netip.AddrFrom4([4]byte{192, 0, 2, byte(i)}), followerGreeting)
+		member.guests.seat(t.Context(), netip.AddrFrom4([4]byte{192, 0, 2, byte(i)}), filesGreeting)
 	}
 	for liar := roster.ID(3); len(member.passes.places) < cap(member.passes.places); liar++ {
 		conn, err := net.Dial("tcp", member.Addr().String())
