@@ -33,7 +33,11 @@ type List struct {
 
 // Read asks a node. The list comes first, since what leaves that is remembered by then.
 func Read(ctx context.Context, node *client.Client) (l List, err error) {
-	if err := l.readPopular(ctx, node); err != nil {
+	status, err := node.Status(ctx)
+	if err != nil {
+		return l, err
+	}
+	if err := l.readPopular(ctx, node, status.Schemes); err != nil {
 		return l, err
 	}
 	for from, more := uint64(0), true; more; more = from != 0 {
@@ -48,12 +52,12 @@ func Read(ctx context.Context, node *client.Client) (l List, err error) {
 			l.Unnamed = append(l.Unnamed, binary.BigEndian.Uint64(page.Hashes))
 		}
 	}
-	err = l.readNames(ctx, node)
+	err = l.readNames(ctx, node, status.Schemes)
 	return l, err
 }
 
 // readPopular looks each entry up, since only a lookup applies the allow list.
-func (l *List) readPopular(ctx context.Context, node *client.Client) error {
+func (l *List) readPopular(ctx context.Context, node *client.Client, schemes []string) error {
 	page, err := node.AllPopular(ctx)
 	if err != nil {
 		return err
@@ -62,11 +66,7 @@ func (l *List) readPopular(ctx context.Context, node *client.Client) error {
 	for _, e := range page.Items {
 		byScheme[e.Scheme] = append(byScheme[e.Scheme], e.Fingerprint)
 	}
-	status, err := node.Status(ctx)
-	if err != nil {
-		return err
-	}
-	for _, scheme := range status.Schemes {
+	for _, scheme := range schemes {
 		found, err := node.AllLookups(ctx, byScheme[scheme], scheme)
 		if err != nil {
 			return err
@@ -84,8 +84,8 @@ func (l *List) readPopular(ctx context.Context, node *client.Client) error {
 	return nil
 }
 
-// readNames moves the listings whose fingerprints are known out of Unnamed.
-func (l *List) readNames(ctx context.Context, node *client.Client) error {
+// readNames moves the listings whose fingerprints are known out of Unnamed. Those of a scheme that was voted out mark nothing.
+func (l *List) readNames(ctx context.Context, node *client.Client, schemes []string) error {
 	named := make([]bool, len(l.Unnamed))
 	noted := func(name evidence.Item) bool {
 		i, found := slices.BinarySearch(l.Unnamed, rules.NoteHash(name))
@@ -114,7 +114,7 @@ func (l *List) readNames(ctx context.Context, node *client.Client) error {
 		}
 		for _, name := range page.Popular {
 			item, fingerprint := parse(name)
-			if _, listed := slices.BinarySearch(l.Popular, fingerprint); noted(item) && !listed {
+			if _, listed := slices.BinarySearch(l.Popular, fingerprint); noted(item) && !listed && slices.Contains(schemes, item.Scheme().String()) {
 				l.Remembered = append(l.Remembered, fingerprint)
 			}
 		}

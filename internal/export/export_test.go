@@ -27,3 +27,21 @@ func TestAFetchedListingThatIsPopularAgainHasOneEntry(t *testing.T) {
 		t.Errorf("got %+v, %v", l, err)
 	}
 }
+
+func TestASchemeThatWasVotedOutIsLeftOut(t *testing.T) {
+	name := "claim:" + strings.Repeat("ab", 20)
+	item, _ := parse(name)
+	for scheme, want := range map[string]int{"claim": 1, "stamp": 0} {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			json.NewEncoder(w).Encode(map[string]any{
+				"/v1/status":           client.Status{Schemes: []string{scheme}},
+				"/v1/remembered":       client.Hashes{Hashes: binary.BigEndian.AppendUint64(nil, rules.NoteHash(item))},
+				"/v1/remembered/names": client.Names{Popular: []string{name}},
+			}[r.URL.Path])
+		}))
+		defer node.Close()
+		if l, err := Read(t.Context(), client.New(node.URL, nil)); err != nil || len(l.Remembered) != want || len(l.Unnamed) > 0 {
+			t.Errorf("under %s: got %+v, %v", scheme, l, err)
+		}
+	}
+}

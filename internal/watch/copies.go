@@ -46,7 +46,8 @@ func (w *Watcher) complete(ctx context.Context, events []Event, epoch uint64) er
 
 func (e *Event) concerns(c client.Copy) bool {
 	if e.Kind != Listed {
-		return e.Kind == Cleared && c.ScoredBy == e.Fingerprint
+		whole := c.Exempt && slices.Contains(c.Keys, e.Fingerprint) // The clearing lifts a score by any other key too.
+		return e.Kind == Cleared && (c.ScoredBy == e.Fingerprint || c.ScoredBy != "" && whole)
 	}
 	weakly := c.Status == client.Reported || c.Status == client.Related
 	alreadySaid := c.ScoredBy == e.Fingerprint && (!weakly || e.Status == client.Reported)

@@ -75,8 +75,12 @@ func TestNoCopyThatWentUnmarkedIsPassedOver(t *testing.T) {
 		"it is listed while it is cleared": {[]func(*keeper){
 			func(k *keeper) { k.deliver(time.Hour); k.cleared = true }, listing, func(k *keeper) { k.cleared = false },
 		}, "popular"},
-		"its listing lapsed long ago": {[]func(*keeper){func(k *keeper) { k.memory = &client.Memory{AgeSeconds: 86400} }, mailInACut, heal}, "remembered"},
-		"it is allowed since":         {[]func(*keeper){func(k *keeper) { k.deliver(time.Hour); k.copies[0].Exempt = true }, listing}, ""},
+		"its listing lapses while it is cleared": {[]func(*keeper){
+			func(k *keeper) { k.deliver(time.Hour); k.cleared, k.memory = true, &client.Memory{AgeSeconds: 3000} }, func(k *keeper) { k.cleared = false },
+		}, "remembered"},
+		"the cut ends before the watcher asks again": {[]func(*keeper){listing, func(k *keeper) { mailInACut(k); heal(k) }}, "popular"},
+		"its listing lapsed long ago":                {[]func(*keeper){func(k *keeper) { k.memory = &client.Memory{AgeSeconds: 86400} }, mailInACut, heal}, "remembered"},
+		"it is allowed since":                        {[]func(*keeper){func(k *keeper) { k.deliver(time.Hour); k.copies[0].Exempt = true }, listing}, ""},
 		"a few reports made it related": {[]func(*keeper){func(k *keeper) {
 			k.copies = []client.Copy{{Status: client.Related, Keys: []string{"aa"}, ScoredBy: "aa"}}
 		}, listing}, "popular"},
@@ -122,6 +126,20 @@ func TestAWatcherThatStartsInAnOutageCatchesUp(t *testing.T) {
 	}
 	k.Standing, k.memory = client.Standing{Epoch: 9}, &client.Memory{}
 	if events, err := w.poll(t.Context()); len(events) != 1 || len(events[0].Copies) != 1 {
+		t.Errorf("it tells %v (%v)", events, err)
+	}
+}
+
+func TestAClearingNamesTheCopiesThatAnotherKeyMarked(t *testing.T) {
+	k := &keeper{Standing: client.Standing{Epoch: 1}, cleared: true, copies: []client.Copy{
+		{Status: client.NotPopular, Keys: []string{"aa", "bb"}, Exempt: true},
+		{Status: client.Spam, Keys: []string{"aa", "bb"}, ScoredBy: "bb", Exempt: true},
+		{Status: client.Spam, Keys: []string{"aa", "cc"}, ScoredBy: "cc"}, // It has other links, and stays spam.
+	}}
+	server := httptest.NewServer(k)
+	defer server.Close()
+	w := Watcher{Node: client.New(server.URL, nil)}
+	if events, err := w.poll(t.Context()); len(events) != 1 || len(events[0].Copies) != 1 || events[0].Copies[0].ScoredBy != "bb" {
 		t.Errorf("it tells %v (%v)", events, err)
 	}
 }

@@ -1,11 +1,13 @@
 package watch
 
-// This file finds the copies that came while the node could not tell. Their listings may be of any age.
+// This file finds the copies that no listing could mark for a time: the node could not tell, or they were cleared. Their listings may be of any age.
 
 import (
 	"context"
-	"maps"
+	"slices"
 	"time"
+
+	"github.com/samber/lo"
 
 	"tallyfold.org/tallyfold/client"
 )
@@ -22,30 +24,40 @@ type arrival struct {
 	at int64
 }
 
-// findUnjudged adds the keys of new ones to the gap. It may be repeated.
-func (w *Watcher) findUnjudged(ctx context.Context, reset bool) error {
+// findUnjudged adds to the gap the keys of new ones, and of those whose clearing has ended. It may be repeated.
+func (w *Watcher) findUnjudged(ctx context.Context, reset bool, uncleared []string) error {
 	status, err := w.Node.Status(ctx)
 	count := status.Counters["mail_stale"] + status.Counters["mail_unavailable"]
-	if err != nil || count == w.unjudged.count && !reset {
+	if err != nil || count == w.unjudged.count && !reset && len(uncleared) == 0 {
 		return err
 	}
 	copies, err := w.Node.UnjudgedCopies(ctx)
 	if err != nil {
 		return err
 	}
-	seen, missed := map[arrival]bool{}, map[string]bool{}
-	maps.Copy(missed, w.gap.missed)
-	var keys []string
+	seen := map[arrival]bool{}
+	var missed []client.Copy
 	for _, c := range copies {
 		id := arrival{c.Delivery, c.At.Unix()}
 		if seen[id] = true; c.Unjudged() && !w.unjudged.seen[id] && !c.At.Before(w.began.Truncate(time.Second)) {
-			keys = append(keys, c.Keys...)
+			missed = append(missed, c)
 		}
 	}
-	for _, key := range keys {
-		missed[key] = true
+	for keys := range slices.Chunk(uncleared, client.MaxBatch) {
+		freed, err := w.Node.Copies(ctx, keys...)
+		if err != nil {
+			return err
+		}
+		missed = append(missed, freed...)
 	}
-	w.gap.add(status.Schemes, keys)
-	w.unjudged, w.gap.missed = unjudged{count, seen}, missed
+	w.gap.miss(status.Schemes, missed)
+	w.unjudged = unjudged{count, seen}
 	return nil
+}
+
+// miss has every key of some copies looked up, until the node can tell.
+func (g *gap) miss(schemes []string, copies []client.Copy) {
+	keys := lo.FlatMap(copies, func(c client.Copy, _ int) []string { return c.Keys })
+	g.missed = lo.Assign(g.missed, lo.SliceToMap(keys, func(key string) (string, bool) { return key, true }))
+	g.add(schemes, keys)
 }

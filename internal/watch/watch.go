@@ -124,8 +124,9 @@ func (w *Watcher) poll(ctx context.Context) (events []Event, err error) {
 			return nil, err
 		}
 	}
+	uncleared := missingFrom(cleared, w.cleared)
 	if !w.NoCopies {
-		if err := w.findUnjudged(ctx, changes.Reset); err != nil {
+		if err := w.findUnjudged(ctx, changes.Reset, uncleared); err != nil {
 			return nil, err
 		}
 	}
@@ -133,8 +134,7 @@ func (w *Watcher) poll(ctx context.Context) (events []Event, err error) {
 	if err != nil {
 		return nil, err
 	}
-	uncleared := missingFrom(cleared, w.cleared, Uncleared)
-	events = slices.Concat(uncleared, lapsed, events, missingFrom(w.cleared, cleared, Cleared))
+	events = slices.Concat(eventsOf(Uncleared, uncleared), lapsed, events, eventsOf(Cleared, missingFrom(w.cleared, cleared)))
 	events = lo.UniqBy(events, func(e Event) [4]string { return [4]string{e.Kind, e.Scheme, e.Fingerprint, e.Status} })
 	if err := w.complete(ctx, events, changes.Epoch); err != nil {
 		return nil, err
@@ -191,12 +191,11 @@ func (w *Watcher) clearings(ctx context.Context) (map[string]bool, error) {
 	return keys, err
 }
 
-// missingFrom returns an event for each of some keys that a set lacks.
-func missingFrom(set, keys map[string]bool, kind string) (events []Event) {
-	for _, key := range slices.Sorted(maps.Keys(keys)) {
-		if !set[key] {
-			events = append(events, Event{Kind: kind, Fingerprint: key})
-		}
-	}
-	return events
+// missingFrom returns, in order, those of some keys that a set lacks.
+func missingFrom(set, keys map[string]bool) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(keys)), func(key string) bool { return set[key] })
+}
+
+func eventsOf(kind string, keys []string) []Event {
+	return lo.Map(keys, func(key string, _ int) Event { return Event{Kind: kind, Fingerprint: key} })
 }
