@@ -76,7 +76,7 @@ const (
 
 // Observe tells the node of messages delivered to it.
 func (c *Client) Observe(ctx context.Context, observations []Observation, wait Wait) (Results, error) {
-	return post[Results](ctx, c, "/v1/observations"+query("wait", string(wait)), Observations{observations})
+	return post[Results](ctx, c, "/v1/observations"+query("wait", string(wait)), Observations{append([]Observation{}, observations...)})
 }
 
 // Lookup asks whether an item is popular.

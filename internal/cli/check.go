@@ -44,7 +44,10 @@ func asListed(arguments []string) []string {
 
 // lookUp asks under one scheme, or for "" under each of the network's, and keeps the most telling answer for each item.
 func lookUp(ctx context.Context, c *client.Client, fingerprints []string, scheme string) (client.Results, error) {
-	answer, err := c.Lookups(ctx, fingerprints, scheme)
+	if len(fingerprints) == 0 {
+		return client.Results{}, errors.New("no fingerprint was given")
+	}
+	answer, err := c.AllLookups(ctx, fingerprints, scheme)
 	if err != nil || scheme != "" {
 		return answer, err
 	}
@@ -57,7 +60,7 @@ func lookUp(ctx context.Context, c *client.Client, fingerprints []string, scheme
 		if asked[other] {
 			continue
 		}
-		more, err := c.Lookups(ctx, fingerprints, other)
+		more, err := c.AllLookups(ctx, fingerprints, other)
 		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == http.StatusBadRequest {
 			continue // The network does not accept it.
 		}

@@ -40,6 +40,8 @@ With no fingerprint, the body of a POST /v1/observations is read from standard i
 			if observations, err = readObservations(cmd.InOrStdin()); err != nil {
 				return err
 			}
+		} else if observations == nil {
+			return errors.New("no fingerprint was given")
 		}
 		return refusals(ask(cmd, a, func(ctx context.Context, c *client.Client) (client.Results, error) {
 			return c.Observe(ctx, observations, client.Wait(*wait))
@@ -48,10 +50,20 @@ With no fingerprint, the body of a POST /v1/observations is read from standard i
 	return cmd
 }
 
-func readObservations(r io.Reader) ([]client.Observation, error) {
-	var body client.Observations
-	if err := json.NewDecoder(plaintext.Reader(r)).Decode(&body); err != nil {
-		return nil, fmt.Errorf(`reading standard input: %w; give fingerprints as arguments, or {"observations": [...]} as input`, err)
+// readObservations joins all the bodies that it is given. There must be one.
+func readObservations(r io.Reader) (all []client.Observation, err error) {
+	bodies := json.NewDecoder(plaintext.Reader(r))
+	for first := true; ; first = false {
+		var body client.Observations
+		if err = bodies.Decode(&body); err == io.EOF && !first {
+			return all, nil
+		}
+		if err == nil && body.Observations == nil {
+			err = errors.New("a body has no observations")
+		}
+		if err != nil {
+			return nil, fmt.Errorf(`reading standard input: %w; give fingerprints as arguments, or {"observations": [...]} as input`, err)
+		}
+		all = append(all, body.Observations...)
 	}
-	return body.Observations, nil
 }
