@@ -134,6 +134,11 @@ func (w *Watcher) poll(ctx context.Context) (events []Event, err error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, e := range lapsed {
+		if e.Status == client.Popular { // The feed must not tell it again.
+			listed[item{e.Scheme, e.Fingerprint}] = e.Status
+		}
+	}
 	events = slices.Concat(eventsOf(Uncleared, uncleared), lapsed, events, eventsOf(Cleared, missingFrom(w.cleared, cleared)))
 	events = lo.UniqBy(events, func(e Event) [4]string { return [4]string{e.Kind, e.Scheme, e.Fingerprint, e.Status} })
 	if err := w.complete(ctx, events, changes.Epoch); err != nil {
