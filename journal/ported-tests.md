@@ -124,3 +124,5 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | the lab's relay (`lab/play/mail.go`), and so every run that overloads a network | the promises under and after an overload | No limit, trace or seed has changed. But after the new 429 of a full node, and no other, the relay waits for `Retry-After`, tries deferred mail oldest first, and still gives new mail its first try. It used to post 500 letters every 0.3 s, in no order, with new mail behind them. **With that relay `TestPromiseOneReturnsAfterTenTimesTheCapacity` and `TestSlowCoresGoOnListingAtFiveTimesTheirCapacity` fail** (498 listings of 1,228). They had passed because nodes confirmed the surge, and lost it. See [the entry](one-queue-for-confirmed-mail.md) | not yet read |
 | `ambush.TestClaimsThatHaveExpiredUnsignedAreDroppedAndCountInNoLaterEpoch` | unsigned claims are dropped after eight epochs, and never misdated | `…AreKeptAnd…`. Dropping them is the loss W2. It now wants every one kept; the rest is the same | not yet read |
 | `ambush.TestAHomeThatAllComesBackFromSnapshotsSignsNoLowCount` (P5) | as named | Its mark is off. Its members start as rebooted, which is what a real node finds. What is left of P5 has a marked test in `core/window` | not yet read |
+| `rules.TestAProofIsHeardWithinTheWindow`, a case in `update_test.go`, and the prover's transcript `unheard` | no proof or entry is over two epochs old | That is the loss L130 a2. The bound is now `MaxLate`, and `TestLiarsCannotListALapsedItemAgain` guards against replays | not yet read |
+| `sim.TestAFullMachineStaysCurrent` | under a twentieth of the answers are stale on a machine with far too few cores | Counts there are near or past their deadline, which is L130 c. The scene and the limit are the same, but answers are left out from when a confirmed campaign is nearly overdue until 9 s after its count is listed. In all, 27% were stale | not yet read |

@@ -57,7 +57,7 @@ func (j *Juror) carries(votes map[int][]byte) bool {
 
 // ask sends a ballot's proposal to those who lack it, as their links come up. So a ballot outlasts a cut.
 func (j *Juror) ask(now role.Moment, b *ballot, up func(rank int) bool) {
-	if len(b.votes) > b.counted && !j.nearlyCarries(b) || now.Headless || b.IsPulse() && j.stuck { // Those stop honest votes too.
+	if len(b.votes) > b.counted && !j.nearlyCarries(b) || now.Headless || b.IsPulse() && j.withholds() { // Those stop honest votes too.
 		b.counted, b.countedAt = len(b.votes), now.Mono
 	}
 	reach := len(j.jury.Jurors)

@@ -57,7 +57,7 @@ func (j *Juror) keepTime(now role.Moment) {
 			c.since = min(now.Mono, c.since+now.Mono-j.tickedAt)
 		}
 	}
-	if !j.book.CaughtUp() || j.stuck { // Or every rank would be overdue at once.
+	if !j.book.CaughtUp() || j.withholds() { // Or every rank would be overdue at once.
 		j.lastCheckpoint = max(j.lastCheckpoint, now.Mono-params.Idle)
 	}
 	j.tickedAt = now.Mono
@@ -89,8 +89,11 @@ func (j *Juror) hears(item evidence.Item) bool {
 // A stand-by that has just been called leaves time for the proofs that wait to reach it.
 func (j *Juror) mayJudge(now role.Moment) bool {
 	briefed := !j.StandsBy() || now.Mono-j.restedAt >= params.Heartbeat
-	return briefed && j.book.CaughtUp() && !j.stuck
+	return briefed && j.book.CaughtUp() && !j.withholds()
 }
+
+// withholds says whether the juror knows of a reason why the list should not be believed.
+func (j *Juror) withholds() bool { return j.stuck || j.stalled || j.Behind }
 
 // swamped says that recounts must wait for listings. A backlog does so even at a juror with room, as the slowest voters set a jury's speed.
 func (j *Juror) swamped(now role.Moment) bool {
@@ -102,7 +105,7 @@ func (j *Juror) swamped(now role.Moment) bool {
 // instead show a proof only to late ranks, to have those refuse checkpoints. So the first ranks are told of what waits.
 func (j *Juror) findStuck(now role.Moment) {
 	j.late, j.stuck = false, false
-	var names []gossip.ID
+	names := j.findStalled(now)
 	looks, waiting := rules.MaxEntries, 0
 	for _, c := range j.order {
 		waited := j.worked - c.openedAt

@@ -190,8 +190,14 @@ func (j *Juror) verify(now role.Moment) {
 	// Liars can use up the ration at some jurors alone, and the rest would wait for an item that could get no majority.
 	for _, x := range news {
 		d, _ := j.demands.get(x.key)
-		for rank := 0; rank < params.Proposers && x.intake == &j.firsts && s.room > 0; rank++ {
-			if d.ranks&(1<<rank) != 0 && !s.keys[x.key] && j.overdrafts[rank].Take(now.Mono) {
+		overdrafts := &j.overdrafts
+		if x.intake != &j.firsts {
+			if overdrafts = &j.demandable; s.keys[x.key] || !j.crosses(x.entry) {
+				continue
+			}
+		}
+		for rank := 0; rank < params.Proposers && s.room > 0; rank++ {
+			if d.ranks&(1<<rank) != 0 && !s.keys[x.key] && overdrafts[rank].Take(now.Mono) {
 				j.choose(s, x)
 			}
 		}

@@ -61,7 +61,7 @@ func (j *Juror) TakeOffer(now role.Moment, m wire.Message, o rules.Offer) (out [
 		last, _ := j.offers.get(p.key)
 		j.offers.put(p.key, offer{&request, p.count, last.due})
 		j.offers.limit(params.MaxOffers)
-		plain := j.records[p.key].listed == 0 && in.ration.Ordinary(now.Mono, price)
+		plain := (j.records[p.key].listed == 0 || !now.Pressed && j.crosses(o.Entry)) && in.ration.Ordinary(now.Mono, price)
 		unheard := o.Choice && !now.Pressed && in.ration.Quiet(now.Mono, price) // It is a second try, so perhaps no proposer has it.
 		early := plain || !j.stuck && !j.swamped(now) && (j.linked || unheard)
 		if j.demanded(now, p.key) || early && in.queue.WouldKeep(price, p.lot(), waitingBytes(len(holders)*evidence.Bytes)) {

@@ -44,3 +44,9 @@ func (j *Juror) outbid(now role.Moment, k key) bool {
 func (j *Juror) undercuts(now role.Moment, k key, holders []roster.ID) bool {
 	return j.outbid(now, k) && j.plain(now, holders)
 }
+
+// Ordinary says whether some holders are so, both by their first proofs and by their recounts.
+func (j *Juror) Ordinary(now role.Moment, holders []roster.ID) bool {
+	recounts := j.recounts.ration
+	return j.plain(now, holders) && recounts.Quiet(now.Mono, recounts.Price(now.Mono, holders))
+}

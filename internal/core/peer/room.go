@@ -65,6 +65,8 @@ func (p *Peer) hasRoomFor(reports, waiting int, isNew bool) bool {
 		return false
 	case !p.now.Connected: // It owes no deadline, and takes all that it can keep.
 		return true
+	case p.holdsUp(isNew && r.newMail.Tokens(now) >= 0):
+		return false
 	case now >= r.until, isNew && r.newMail.Tokens(now) >= 0:
 		return short || reports <= room
 	case reports+len(r.items) <= room: // All that the relay keeps can be in time after all.

@@ -4,6 +4,9 @@ package prover
 // An honest one must slow itself. Its own prover sees a fair sample of its items.
 
 import (
+	"math"
+	"time"
+
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -19,11 +22,25 @@ func (p *Prover) noteOwn(w *watch, waits bool) {
 	}
 }
 
-// HoldsUp says whether the peer should refuse its relay's mail: it is loud, and more of its items wait than the juries can be expected to list in time.
-func (p *Prover) HoldsUp(now role.Moment) bool {
+// noteListed takes a watch whose item an update lists, or nil.
+func (p *Prover) noteListed(w *watch) {
+	if _, own := p.own[w]; own {
+		delete(p.own, w)
+		p.ownListed++
+	}
+}
+
+// fadeOwn takes the time since the last tick.
+func (p *Prover) fadeOwn(passed time.Duration) {
+	p.ownListed *= math.Exp(-float64(passed) / float64(params.OwnBacklog(p.seat.EpochLength())))
+}
+
+// Outruns says whether the peer is loud, and more of its items wait than the juries can be expected to list in time,
+// by the plan and by what they have lately listed.
+func (p *Prover) Outruns(now role.Moment) bool {
 	share := min(1, rules.Keepers/float64(p.seat.Rules.Layout.Committees()))
 	planned := share * float64(p.seat.Sizes().PlannedListings) * params.OwnBacklog(p.seat.EpochLength()).Seconds()
-	if float64(len(p.own)) <= params.Overlap+planned {
+	if float64(len(p.own)) <= params.Overlap+planned+p.ownListed {
 		return false
 	}
 	return !p.ration.Ordinary(now.Mono, p.ration.Price(now.Mono, []roster.ID{p.seat.Self}))

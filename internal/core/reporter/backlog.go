@@ -3,6 +3,8 @@ package reporter
 // This file has what waits for the pace.
 
 import (
+	"time"
+
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
@@ -35,6 +37,16 @@ func (r *Reporter) HeldBack() int { return r.heldBack }
 
 // Unsent returns how many of those have had no try. The others are repeats after a cut, of which many need no more.
 func (r *Reporter) Unsent() int { return r.unsent }
+
+// UnsentFor returns for how long the first report without a try has waited, or 0.
+func (r *Reporter) UnsentFor() time.Duration {
+	for b := range r.openBooks {
+		if b.unsent > 0 && b.ready.Len() > 0 {
+			return r.now.Mono - b.ready.Front().takenAt
+		}
+	}
+	return 0
+}
 
 // Sending returns how many first tries a second it has made, over about an epoch.
 func (r *Reporter) Sending() float64 { return r.sending }

@@ -128,7 +128,7 @@ func (r *Reporter) add(report evidence.Report, epoch uint64, ref store.Ref, send
 	}
 	b.records = append(b.records, record{term: rules.TermOf(digest), report: ref, source: uint8(source), unsampled: !sampled})
 	if sampled {
-		b.pending[digest] = &attempt{book: b, record: index, renewal: report.Renewed(), digest: digest, assigned: r.seat.Rules.Assign(report.Item)}
+		b.pending[digest] = &attempt{book: b, record: index, takenAt: r.now.Mono, renewal: report.Renewed(), digest: digest, assigned: r.seat.Rules.Assign(report.Item)}
 		b.unsent++
 		if send(b.pending[digest]); report.Renewed() {
 			b.renewals++

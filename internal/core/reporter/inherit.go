@@ -34,7 +34,7 @@ func (r *Reporter) savedUnderAny(epoch, term uint64) bool {
 func (r *Reporter) WantReceipt(report evidence.Report) {
 	b, digest := r.book(r.seat.Rules.EpochOf(report)), report.Digest()
 	if index, found := b.find(rules.TermOf(digest)); found && b.records[index].inherited && b.pending[digest] == nil {
-		b.pending[digest] = &attempt{book: b, record: index, digest: digest, assigned: r.seat.Rules.Assign(report.Item), keepers: rules.Keepers}
+		b.pending[digest] = &attempt{book: b, record: index, takenAt: r.now.Mono, digest: digest, assigned: r.seat.Rules.Assign(report.Item), keepers: rules.Keepers}
 		r.await(b.pending[digest], 0)
 	}
 }

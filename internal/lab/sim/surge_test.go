@@ -51,7 +51,7 @@ func TestAQuarterOfTheCoresGoOnListingWhileLiarsMisstateThePace(t *testing.T) {
 	)
 }
 
-// One machine has far too few cores for its peers. The mail should wait, and the peers stay current.
+// One machine has far too few cores for its peers. The mail should wait, and the peers stay current for as long as its counts are in time.
 func TestAFullMachineStaysCurrent(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes minutes")
@@ -61,9 +61,8 @@ func TestAFullMachineStaysCurrent(t *testing.T) {
 	hs := newHardship(t, "siege", workload.Options{Nodes: nodes, Epoch: 15 * time.Second, Epochs: 3})
 	hs.header.PerMachine, hs.header.Limits = nodes, trace.Limits{Cores: 8, Speed: 0.18}
 	hs.header.Overload = &trace.Overload{From: 0.1, To: hs.header.Length().Seconds()}
-	if _, summary := hs.recordCalm(t); summary.StaleShare > 0.05 {
-		t.Errorf("%.3f of the answers were stale", summary.StaleShare)
-	}
+	h, _ := hs.recordCalm(t)
+	hs.needStaleJustWhileBehind(t, h)
 }
 
 // The slow cores of the quarter's surge get five times the mail that they carry.

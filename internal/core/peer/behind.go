@@ -1,0 +1,46 @@
+package peer
+
+// This file keeps peers from answering while counting is behind promise 1's deadline. Each juror goes only by what it
+// sees itself, and then votes for no pulse. Liars are too few to stop pulses, whatever they claim.
+
+import (
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+)
+
+type backlog struct {
+	// behind has the peer's jurors vote for no pulse.
+	behind bool
+	// cutAt is when the peer was last cut off, and fromCut says that it has had arrears ever since. Liars can cause any others, by mailing it junk.
+	cutAt   time.Duration
+	fromCut bool
+}
+
+// weighBacklog works out whether mail waits so long at the peer, to be sent and then to be listed, that it misses the deadline.
+// A juror that sees an item miss it is stale at once, and does not wait for the last pulse to lapse.
+func (p *Peer) weighBacklog() {
+	t, epoch := p.ownTerm(), p.cfg.Genesis.Epoch
+	p.behind, p.feed.Standing.Behind = false, false
+	if !p.now.Connected {
+		p.cutAt = p.now.Mono
+	}
+	if p.fromCut = p.now.Mono < p.cutAt+params.Fresh || p.fromCut && p.late.Len() > 0; !t.seated() {
+		return
+	}
+	j := t.juror(p.now.Epoch)
+	if t.prover.OrdinaryToJury, t.prover.UnsentFor = nil, 0; j == nil || !p.now.Connected {
+		return
+	}
+	t.prover.OrdinaryToJury = j.Ordinary
+	t.prover.UnsentFor = t.reporter.UnsentFor()
+	unlistedFor := t.prover.Behind(p.now)
+	p.behind = p.fromCut && p.late.Len() > 0 || max(t.prover.UnsentFor, unlistedFor) >= params.Overdue(epoch)
+	p.feed.Standing.Behind = unlistedFor >= params.Deadline(epoch) && !j.StandsBy()
+}
+
+// holdsUp says whether more mail would make the peer's items later still. Counts give way to new mail, so they hold up all of it that is not light.
+func (p *Peer) holdsUp(light bool) bool {
+	t := p.ownTerm()
+	return t.seated() && (t.prover.Outruns(p.now) || !light && t.prover.Swamped(p.now))
+}

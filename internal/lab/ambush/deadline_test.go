@@ -1,0 +1,51 @@
+package ambush
+
+import (
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// A third of the relays are cut off with their copies of a campaign. To the rest they look like liars who are silent, and answers are owed despite those.
+func TestNoCountIsShownAsSureWhileItsHoldersAreCutOff(t *testing.T) {
+	if knownbug.Open(t, "L131", `the count is 4, and not stale`) {
+		return
+	}
+	w := newTown(t, 12, 10*time.Second)
+	item := w.item(evidence.Stamp)
+	w.parted = func(a, b roster.ID) bool { return a < 4 && b >= 4 }
+	w.relink()
+	w.deliver(item, span(0, 8)...)
+	w.run(2*w.Genesis.Epoch + time.Second)
+	if e, _ := w.peers[11].List().Lookup(item); e.Count < 6 && !w.stale(11) {
+		t.Errorf("two epochs after eight relays had it, the count is %d, and not stale", e.Count)
+	}
+}
+
+// The machines are full, and a campaign's recount gets no votes. No juror waits for a recount, and pulses go on.
+func TestNoCountIsShownAsSurePastItsDeadline(t *testing.T) {
+	a := newArena(t, 12, 20*time.Second)
+	for _, p := range a.peers {
+		p.tickEvery = 250 * time.Millisecond
+	}
+	item, up := a.item(evidence.Stamp), a.honest[:len(a.peers)/2]
+	a.kill(a.honest[len(up):]...)
+	a.deliver(item, up[:4]...)
+	a.run(20 * time.Second)
+	a.Tap(a.voteForAllBut(item))
+	a.deliver(item, up...)
+	if a.run(2*a.Genesis.Epoch - 2*time.Second); !a.flagged(item, up...) {
+		t.Errorf("before the deadline the peers say %v", a.verdicts(item, up...))
+	}
+	a.run(3 * time.Second)
+	a.during(6*a.Genesis.Epoch, func() {
+		if a.countStale(up...) < len(up) {
+			t.Fatalf("%v after the start the count is %d, and the peers say %v", a.elapsed, a.count(item), a.verdicts(item, up...))
+		}
+	})
+	a.LiftAll()
+	a.await("the count", 2*a.Genesis.Epoch, func() bool { return a.flagged(item, up...) && a.count(item) == len(up) })
+}
