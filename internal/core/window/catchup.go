@@ -115,5 +115,11 @@ func (k *Keeper) enough(now role.Moment, mates []*partner) bool {
 	for _, p := range mates {
 		weigh(p.id, k.vouches(p), k.isLevel(p) && p.word&firstStart != 0)
 	}
-	return whole > 0 && 2*whole >= size || lo.CountBy(mates, k.isLevel) == len(mates)
+	return whole > 0 && 2*whole >= size || k.borneOut(mates) || lo.CountBy(mates, k.isLevel) == len(mates)
+}
+
+// borneOut is for a keeper that knows of no loss, as after a reboot. Over a third of its committee will do, if they have stayed caught up.
+func (k *Keeper) borneOut(mates []*partner) bool {
+	steady := lo.CountBy(mates, func(p *partner) bool { return k.vouches(p) && p.word&isCaughtUp != 0 })
+	return !k.store.whole && k.store.lostIn == 0 && 3*steady > len(mates)+1
 }

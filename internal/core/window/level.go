@@ -33,6 +33,7 @@ const (
 	hasMore // changes than the page names
 	hasPast
 	firstStart
+	isCaughtUp
 )
 
 type partner struct {
@@ -200,6 +201,9 @@ func (k *Keeper) answer(p *partner, in *wire.Reader) ([]wire.Message, params.Wor
 	}
 	if k.store.FirstStart {
 		word |= firstStart
+	}
+	if k.caughtUp {
+		word |= isCaughtUp
 	}
 	for _, on := range changed {
 		parts, since = appendNumbers(parts, on.epoch, 0, uint64(len(on.entries)), 0), on.change

@@ -171,3 +171,14 @@ func TestNewcomersThatStartLateWaitForNoOtherNewcomer(t *testing.T) {
 		}
 	}
 }
+
+func TestRebootedKeepersTakeTheWordOfMatesThatStayedCaughtUp(t *testing.T) {
+	for rebooted, want := range map[int]int{2: 5, 3: 2} {
+		w := townWithAReport(t, 7)
+		w.stop(5, 6)
+		w.reboot(w.houses[:rebooted]...)
+		if w.passEpochs(1); w.signers(1) != want {
+			t.Errorf("with %d rebooted, %d sign", rebooted, w.signers(1))
+		}
+	}
+}
