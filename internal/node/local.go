@@ -51,6 +51,7 @@ func (n *node) startLocal(ctx context.Context, running *sync.WaitGroup) {
 		return !ok
 	}
 	follow := n.local.Past.Follow(n.driver.List(), stale, n.home.Genesis.StartOf, n.log)
+	n.distrustLeavers()
 	past := func() []rules.Ref {
 		if standing, _ := n.driver.Standing(); standing.Head != nil {
 			return standing.Head.Update().Past
@@ -118,21 +119,27 @@ func (n *node) drawMembers() (members []remember.Ask, peers int) {
 	return members, inForce.Len()
 }
 
-// distrustLeavers is for a version that may have come late. If over a sixth of the keys leave with it, they and a third of liars may since have listed anything.
-func (n *node) distrustLeavers(r *roster.Roster) {
-	standing, _ := n.driver.Standing()
-	before := n.Chain().Version(r.Version - 1)
-	if before == nil || standing.Epoch < r.FromEpoch {
-		return
-	}
-	left := lo.CountBy(before.IDs(), func(id roster.ID) bool {
+// distrustLeavers is for versions that may have come late. If over a sixth of the keys leave with one, they and a third of liars may since have listed anything.
+func (n *node) distrustLeavers() {
+	standing, now := n.driver.Standing()
+	chain, g := n.Chain(), n.home.Genesis
+	n.local.Past.Vet(chain.Latest().Version, func(after uint64) time.Time {
+		for _, r := range chain.Versions() {
+			before, begun := chain.Version(r.Version-1), r.FromEpoch <= max(standing.Epoch, g.EpochAt(now.Wall))
+			if r.Version > after && begun && before != nil && 6*keysGone(before, r) > before.Len() {
+				return g.StartOf(max(1, rules.Before(r.FromEpoch, rules.Window)))
+			}
+		}
+		return time.Time{}
+	})
+}
+
+func keysGone(before, after *roster.Roster) int {
+	return lo.CountBy(before.IDs(), func(id roster.ID) bool {
 		key, _ := before.Key(id)
-		next, _ := r.Key(id)
+		next, _ := after.Key(id)
 		return next != key
 	})
-	if 6*left > before.Len() {
-		n.local.Past.Retract(n.home.Genesis.StartOf(max(1, rules.Before(r.FromEpoch, rules.Window))))
-	}
 }
 
 // unansweringMembers is [remember.Network.Unanswering].

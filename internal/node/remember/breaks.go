@@ -5,6 +5,7 @@ package remember
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/rules"
@@ -95,6 +96,7 @@ func (w *walk) lookBehind(ctx context.Context, ref rules.Ref) bool {
 	unheard := w.drawn - len(w.polled)
 	packed, _ := w.store.Page(q.pack()) // Without its own, it only believes less.
 	own, _ := readPage(packed)
+	maps.DeleteFunc(own.summaries, w.store.mayBeForged)
 	w.want(newestFirst(own.summaries)...)
 	for given, count := range givers {
 		if count >= w.enough {

@@ -34,6 +34,14 @@ var always = span{0, math.MaxUint32}
 
 func (s span) has(at uint32) bool { return s.from <= at && at <= s.until }
 
+// with returns a span that has some times, and all of this one unless that is too old to matter.
+func (s span) with(times span) span {
+	if s.until < oldestKept() {
+		return times
+	}
+	return span{min(s.from, times.from), max(s.until, times.until)}
+}
+
 type loose struct {
 	moving sync.Mutex // It is held throughout moveTo.
 
@@ -71,10 +79,7 @@ func (l *loose) add(n note) {
 func (l *loose) addAll(times span) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.all.until >= oldestKept() {
-		times = span{min(l.all.from, times.from), max(l.all.until, times.until)}
-	}
-	l.all, l.unsaved = times, true
+	l.all, l.unsaved = l.all.with(times), true
 }
 
 // untie takes a summary's note for loose, if the store has it: it may have been withdrawn. Its time does as well, and needs no search.
