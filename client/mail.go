@@ -32,8 +32,8 @@ type Message struct {
 	Keys         []Key    `json:"keys,omitempty" doc:"A listing of one marks the message, unless that is aligned or spared."`
 	FamiliarKeys []Key    `json:"familiar_keys,omitempty" doc:"If it is aligned, the keys in its sender's own scope. They replace the others if the relay accepted that sender on an earlier day."`
 	Traits       []Trait  `json:"traits,omitempty" doc:"What near copies tend to share. A listing of these only hints."`
-	Whole        Hex      `json:"whole,omitempty" doc:"A digest of its words, links and files, from which the node makes its key in the count of spam reports."`
-	Outline      Hex      `json:"outline,omitempty" doc:"A coarser digest, under which listings, clearings and allow entries may have been stored. It is never reported, and refuses nothing."`
+	Whole        Hex      `json:"exact,omitempty" doc:"A digest of its words, links and files, from which the node makes its key in the count of spam reports."`
+	Outline      Hex      `json:"whole,omitempty" doc:"A digest of its words, linked domains and some files, under which listings, clearings and allow entries may have been stored. Beside exact it is not reported, and refuses nothing."`
 	Spared       bool     `json:"spared,omitempty" doc:"It may be one person's mail, as a bounce or a code is. Its keys are not reported, and only hint."`
 	Reply        bool     `json:"reply,omitempty" doc:"It names a message that it answers, and is not automatic. Its traits are learnt as stock, and not looked up."`
 	From         string   `json:"from,omitempty" doc:"The address of the author, if there is exactly one."`
@@ -72,6 +72,7 @@ type Finding struct {
 	Fingerprint string  `json:"fingerprint,omitempty" doc:"The key that is or was listed, or else the first."`
 	Scheme      string  `json:"scheme,omitempty"`
 	Count       int     `json:"count,omitempty" doc:"If it is listed now, the key's number of holders."`
+	Whole       string  `json:"whole,omitempty" doc:"If it has a score and could become spam, how the key of its whole begins."`
 	AlsoClaimed bool    `json:"also_claimed,omitempty" doc:"It is spam by stamps, and claims list it now too."`
 	AgeSeconds  int64   `json:"age_s,omitempty" doc:"If it was listed earlier, how long ago the key was last counted."`
 }

@@ -7,6 +7,8 @@ package mail
 import (
 	"strings"
 	"testing"
+
+	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 var pickup = []string{"-M", "pickup/unix=pickup unix n - n 1 1 pickup"}
@@ -81,5 +83,25 @@ func TestSpamAssassinLeavesAUsersMailAloneAndRepeatsEximsAnswer(t *testing.T) {
 		if got, _ := scan(message); !strings.HasPrefix(got, want) || n.checked(0) != before {
 			t.Errorf("it is judged as %q:\n%s", got, message)
 		}
+	}
+}
+
+func TestRequeuedMailKeepsItsHeader(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "F24", "it has lost its header") {
+		return
+	}
+	o := byTheGuide(t)
+	o.settings += "smtpd_data_restrictions = check_client_access static:HOLD\n"
+	o.services = append(o.services, pickup)
+	r := start(t, "claim").relay(0, o)
+	r.send("reader", letter("watches.example", 0, pitch))
+	r.makeDir("queue/flush", 0)
+	r.makeDir("queue/saved", 0)
+	if output, err := run(t, "", "postsuper", "-c", r.dir, "-r", "ALL"); err != nil {
+		t.Fatal(err, output)
+	}
+	if !ourHeader.MatchString(r.collect(1)[0]) {
+		t.Error("it has lost its header")
 	}
 }

@@ -166,3 +166,6 @@ func scramble(x uint64) uint64 {
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31
 }
+
+// MayBeCopyKey is false for a fingerprint of another recipe, and for the key of a whole message.
+func MayBeCopyKey(key []byte) bool { return len(key) == Size && bytes.HasSuffix(key, markOf(Version)) }

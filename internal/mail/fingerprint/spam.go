@@ -43,6 +43,9 @@ func spamKeys(version string, m client.Message, digest []byte) (stranger, famili
 // NarrowKey is cleared beside a copy key to say that one message was meant, and not all that have its words.
 func NarrowKey(copyKey []byte) []byte { return keyOf(Spam, "narrow", copyKey) }
 
+// WideKey is cleared beside one to say that all were meant. It outweighs the other, so that asking for more never clears less.
+func WideKey(copyKey []byte) []byte { return keyOf(Spam, "wide", copyKey) }
+
 // SpamKeyOfLinks is of all a message's linked domains together, since wanted mail often has one of those that a spam has.
 func SpamKeyOfLinks(t client.Trait) []byte { return keyOf(Spam, t.Kind, slices.Concat(t.Members...)) }
 

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"io"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -75,7 +76,7 @@ func (t targets) addPage(p *page) {
 		for _, more := tokens.TagName(); more; {
 			var name, value []byte
 			if name, value, more = tokens.TagAttr(); slices.Contains(linkAttributes, string(name)) {
-				t.add(strings.Join(strings.Fields(string(value)), " "))
+				t.add(strings.Join(strings.Fields(string(value)), "")) // A mail server may fold a long line anywhere.
 			} else {
 				t.addText(string(value))
 			}
@@ -91,8 +92,11 @@ func (t targets) addText(text string) {
 	}
 }
 
+// plainAddress cannot be a link too.
+var plainAddress = regexp.MustCompile(`^[\w.+-]+@[\w.-]+$`)
+
 func (t targets) isRecipient(token string) bool {
-	return strings.Contains(token, "@") && !strings.ContainsAny(token, `:/\`) && strings.Contains(t.recipients, strings.ToLower(token))
+	return plainAddress.MatchString(token) && strings.Contains(t.recipients, strings.ToLower(token))
 }
 
 // mayLead says whether a mail program or a reader could take a token for a link or an address.

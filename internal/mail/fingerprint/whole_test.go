@@ -36,8 +36,9 @@ func TestNoTwoMessagesWithOtherLinksOrFilesShareTheirWhole(t *testing.T) {
 		linking(""), linking("www.thief.example"), linking("thief.example/pay"), linking("pay@thief.example"), linking("192.0.2.7/pay"),
 		linking(`<form action="//thief.example">`), linking(`<base href="http://thief">`), linking(`<!--[if mso]><a href="http://thief/"><![endif]-->`),
 	}
-	const asRecipient = "https://shop.example@thief.example/pay"
-	messages = append(messages, "Cc: "+asRecipient+"\r\n"+linking(asRecipient))
+	for _, link := range []string{"https://shop.example@thief.example/pay", "www.thief.example?to=@shop"} {
+		messages = append(messages, "Cc: "+link+"\r\n"+linking(link))
+	}
 	for _, link := range []string{
 		"https://www.shop.example@thief.example/", "https://www.shop.example:1@thief.example/", "https://sh\u043ep.example/", "https://a_b.thief.example/",
 		"https://www.shop.example\n.thief.example/", "https&#58;//thief.example/", "https:thief.example", "http://3221225991/", "http://[2001:db8::1]/",
@@ -62,6 +63,7 @@ func TestCopiesOfOneMessageShareTheirWhole(t *testing.T) {
 	for name, pair := range map[string][2]string{
 		"line ends":         {nearLimit, strings.ReplaceAll(nearLimit, "\r", "")},
 		"the author's path": {linking(`<a href="https://shop.example/a">`), linking(`<a href="https://shop.example/b">`)},
+		"a fold":            {linking(`<a href="https://a.example/bc">`), linking("<a href=\"https://a.example/b\r\n c\">")},
 		"the recipient":     {sentTo, strings.ReplaceAll(sentTo, "ada@", "bram@")},
 		"a secret":          {"\r\n" + sentence + "https://bank.example/reset/1234", "\r\n" + sentence + "https://bank.example/reset/5678"},
 	} {

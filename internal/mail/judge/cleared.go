@@ -3,6 +3,8 @@ package judge
 // This file decides whether a clearing covers a message.
 
 import (
+	"encoding/hex"
+
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 )
@@ -23,7 +25,7 @@ func find(n Network, plan Plan, spam SpamPlan, named bool) client.Finding {
 		byWhole, whole = cleared(spam.Own[i])
 	}
 	if words && !whole {
-		_, narrow := cleared(fingerprint.NarrowKey(plan.own))
+		narrow := isNarrow(plan.own, func(key []byte) bool { _, is := cleared(key); return is })
 		own := gravestOf(n, spam.Marks)
 		words = !narrow || !isFirm(own) && own.Status != client.Stale
 	}
@@ -33,5 +35,16 @@ func find(n Network, plan Plan, spam SpamPlan, named bool) client.Finding {
 	case whole:
 		return byWhole
 	}
-	return spam.outweigh(n, plan.lookUp(n, named))
+	f := spam.outweigh(n, plan.lookUp(n, named))
+	if f.Score > 0 && f.Status != client.Spam && len(spam.Marks) > 0 {
+		f.Whole = hex.EncodeToString(spam.Marks[0][:wholeBytes])
+	}
+	return f
+}
+
+// wholeBytes of that key are enough to show that a saved copy has been changed.
+const wholeBytes = 4
+
+func isNarrow(copyKey []byte, cleared func(key []byte) bool) bool {
+	return cleared(fingerprint.NarrowKey(copyKey)) && !cleared(fingerprint.WideKey(copyKey))
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 )
 
 // copyOf returns what is kept of a message that was judged. One that no listing could mark has no keys.
@@ -35,7 +34,7 @@ func asDelivered(m client.Message, f client.Finding) client.Finding {
 func (j *Judge) Exempt(c client.Copy, cleared func(key []byte) bool) bool {
 	for i, text := range c.Keys {
 		key, _ := hex.DecodeString(text) // copyOf wrote it.
-		if j.Allowed.List().Fingerprint(key) || cleared(key) && (i > 0 || !cleared(fingerprint.NarrowKey(key))) {
+		if j.Allowed.List().Fingerprint(key) || cleared(key) && (i > 0 || !isNarrow(key, cleared)) {
 			return true
 		}
 	}

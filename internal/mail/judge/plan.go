@@ -53,7 +53,7 @@ func PlanFor(m client.Message, familiar bool, common *stock.Stock) Plan {
 
 // OnlyReturns says that a message's one copy key is that of a message which it returns, as a short bounce's is.
 func OnlyReturns(m client.Message) bool {
-	return len(m.Keys) == 1 && m.Spared && len(m.Whole) == 0
+	return len(m.Keys) == 1 && m.Spared && len(m.Outline) == 0
 }
 
 // addTrait reports one fixed key or none, so that a gateway can stamp it without knowing the stock.

@@ -34,6 +34,9 @@ type SpamPlan struct {
 func SpamPlanFor(m client.Message, familiar bool, common *stock.Stock) (p SpamPlan) {
 	whole, own := fingerprint.SpamKeys(m)
 	outline, ownOutline := fingerprint.OutlineKeys(m)
+	if whole == nil { // The filter gave only the coarser digest.
+		whole, own, outline, ownOutline = outline, ownOutline, nil, nil
+	}
 	p.Report, p.Own = present(whole, own), present(whole, own, outline, ownOutline)
 	switch {
 	case whole == nil:

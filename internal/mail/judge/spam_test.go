@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 )
 
@@ -185,5 +186,33 @@ func TestAFingerprintFromAHintGoesOnAllowingItsMessage(t *testing.T) {
 func TestAMemoryTakesNoCountFromAListingThatIsOnlyReported(t *testing.T) {
 	if f := findingOf(client.Verdict{Status: client.Reported, Count: 4, Remembered: &client.Memory{}}); f.Count != 0 {
 		t.Errorf("%+v would have mail refused", f)
+	}
+}
+
+func TestAskingForMoreNeverClearsLess(t *testing.T) {
+	m := message(campaigned, "")
+	words := m.Keys[0].Fingerprint
+	n := clearedKeys{denounced(t, m, client.Popular), [][]byte{words, fingerprint.NarrowKey(words), fingerprint.WideKey(words)}}
+	if f, _ := newJudge(t).Judge(n, m, time.Now()); f.Status != client.Cleared {
+		t.Errorf("got %+v", f)
+	}
+}
+
+func TestAFilterThatGivesOnlyAnOutlineFindsWhatWasStored(t *testing.T) {
+	m := message(campaigned, "")
+	m.Whole = nil
+	outline, _ := fingerprint.OutlineKeys(m)
+	if f, _ := newJudge(t).Judge(denounced(t, m, client.Popular), m, time.Now()); f.Status != client.Spam || !denounced(t, m, client.Popular).listed[hex.EncodeToString(outline)] {
+		t.Errorf("got %+v", f)
+	}
+}
+
+func TestReportsFromBeforeAndAfterTheUpgradeCountTogether(t *testing.T) {
+	if knownbug.Open(t, "F27", "they share no key") {
+		return
+	}
+	m := message(campaigned, "")
+	if outline, _ := fingerprint.OutlineKeys(m); !denounced(t, m, client.Popular).listed[hex.EncodeToString(outline)] {
+		t.Error("they share no key of the whole message")
 	}
 }

@@ -3,10 +3,12 @@ package keyset
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/samber/lo"
 
@@ -34,6 +36,9 @@ func Of(raw []byte, signer string) (keys [][]byte, err error) {
 			return nil, errors.New("it has too few words of its own, and scores by the message that it returns; clear that, if it is wanted")
 		}
 		keys, changed = append(keys, clearing(m)...), changed && !couldName(m, scored)
+		if !m.Aligned && isIntact(m, saved.Verdict()) {
+			keys = append(keys, fingerprint.NarrowKey(m.Keys[0].Fingerprint))
+		}
 	}
 	if changed {
 		return nil, fmt.Errorf("it came with the key %s, which this copy does not have: it was changed since, or has another signer; "+
@@ -66,10 +71,13 @@ func clearing(m client.Message) (keys [][]byte) {
 	} else {
 		keys = slices.Concat(keys, spam.Hints, spam.Weak)
 	}
-	if len(m.Keys) > 0 && !m.Aligned {
-		keys = append(keys, fingerprint.NarrowKey(m.Keys[0].Fingerprint))
-	}
 	return keys
+}
+
+// isIntact says whether a copy has the links and files that were scored, if it was scored. A filter may have rewritten them since.
+func isIntact(m client.Message, v mailbox.Verdict) bool {
+	whole, _ := fingerprint.SpamKeys(m)
+	return whole != nil && strings.HasPrefix(hex.EncodeToString(whole), cmp.Or(v.Whole, v.Fingerprint))
 }
 
 // Named returns the keys that a request names: those of its message, and then its fingerprints.
@@ -85,6 +93,9 @@ func Named(r client.ClearRequest) (keys [][]byte, err error) {
 			return nil, fmt.Errorf("the fingerprint %.140q is not whole bytes in hex", text)
 		}
 		keys = append(keys, key)
+	}
+	if len(keys) == 1 && !r.Undo && fingerprint.MayBeCopyKey(keys[0]) {
+		keys = append(keys, fingerprint.WideKey(keys[0]))
 	}
 	if len(keys) == 0 {
 		return nil, errors.New(`give a "message" or its "fingerprints"`)

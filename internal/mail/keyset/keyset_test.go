@@ -80,3 +80,15 @@ func TestClearingABounceClearsNothingOfTheMessageThatItReturns(t *testing.T) {
 		t.Errorf("for a short one it asks for %x", keys)
 	}
 }
+
+func TestOnlyACopyThatIsIntactIsClearedNarrowly(t *testing.T) {
+	m, _ := Describe([]byte(news+"https://a.example/"), "")
+	whole, _ := fingerprint.SpamKeys(m)
+	header := fmt.Sprintf("X-Tallyfold: popular; whole=%.4x; fingerprint=%s\n", whole, copyKey(""))
+	for link, narrow := range map[string]bool{"https://a.example/": true, "https://checked.example/?a": false} {
+		keys, err := Of([]byte(header+news+link), "")
+		if err != nil || strings.Contains(fmt.Sprintf("%x", keys), fmt.Sprintf("%x", fingerprint.NarrowKey(keys[0]))) != narrow {
+			t.Errorf("with %s: %x, %v", link, keys, err)
+		}
+	}
+}

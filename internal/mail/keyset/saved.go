@@ -77,17 +77,14 @@ func couldName(m client.Message, text string) bool {
 	return slices.ContainsFunc(keys, func(key []byte) bool { return hex.EncodeToString(key) == text })
 }
 
-// Verdict returns what the relay said of the message. There is none if its fields disagree, since one of them is then a stranger's.
-func (s Saved) Verdict() mailbox.Verdict {
-	differs := func(v mailbox.Verdict) bool {
-		return !v.Read() || v.Status != s.Verdicts[0].Status || v.Fingerprint != s.Verdicts[0].Fingerprint
-	}
-	if len(s.Verdicts) == 0 || slices.ContainsFunc(s.Verdicts, differs) {
-		return mailbox.Verdict{}
-	}
-	verdict := s.Verdicts[0]
-	for _, v := range s.Verdicts { // A filter behind Exim is not told the signer.
-		verdict.Signer = cmp.Or(verdict.Signer, v.Signer)
+// Verdict returns what the relay said of the message. That is the topmost, since one below may be a stranger's.
+func (s Saved) Verdict() (verdict mailbox.Verdict) {
+	for i, v := range s.Verdicts {
+		if i == 0 {
+			verdict = v
+		} else if v.Status == verdict.Status && v.Fingerprint == verdict.Fingerprint { // A filter behind Exim is not told the signer.
+			verdict.Signer = cmp.Or(verdict.Signer, v.Signer)
+		}
 	}
 	return verdict
 }

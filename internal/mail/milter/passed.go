@@ -18,7 +18,7 @@ import (
 const behindFilter = "ACCEPTED"
 
 // So many Received fields are read, each up to maxHopBytes. Postfix takes a message with more for a loop.
-const maxHops, maxHopBytes = 50, 2 << 10
+const maxHops, maxHopBytes = 50, 16 << 10
 
 // hop is what a Received field says of the server that wrote it.
 type hop struct {
@@ -26,16 +26,27 @@ type hop struct {
 	// program is the comment after the server's name, such as "Postfix, from userid 0".
 	program       string
 	authenticated bool
+	// host and client are the name and the address that it had the message from.
+	host, client string
 }
 
 // place is a message's in a queue. It has no id yet while a filter before the queue has it.
 type place struct{ server, queueID string }
 
-var receivedBy = regexp.MustCompile(`(?:^|\s)by\s+(\S+)\s+\(([^)]*)\)(?:\s+with\s+(?:(\w*MTPS?A)\b|\w+))?(?:\s+id\s+(\w+))?`)
+var (
+	receivedFrom = regexp.MustCompile(`^\s*from\s+\S+\s+\((?:(\S+)\s+)?\[(?:IPv6:)?([^\]]+)\]`)
+	// Exim has its comments after the protocol, and Postfix before it.
+	receivedBy = regexp.MustCompile(`(?:^|\s)by\s+(\S+)(?:\s+\(([^)]*)\))?(?:\s+with\s+(?:((?i)\w*MTPS?A)\b|[\w-]+))?` +
+		`(?:\s+\([^)]*\)|\s+tls\s+\S+)*(?:\s+id\s+([\w-]+))?`)
+)
 
 func readHop(received string) (h hop) {
-	if found := receivedBy.FindStringSubmatch(strings.Clone(received[:min(len(received), maxHopBytes)])); found != nil {
+	received = strings.Clone(received[:min(len(received), maxHopBytes)])
+	if found := receivedBy.FindStringSubmatch(received); found != nil {
 		h = hop{place: place{found[1], found[4]}, program: found[2], authenticated: found[3] != ""}
+	}
+	if found := receivedFrom.FindStringSubmatch(received); found != nil {
+		h.host, h.client = found[1], found[2]
 	}
 	return h
 }
@@ -63,17 +74,26 @@ func (s *site) earlierHop(host, address string, hops []hop) hop {
 	client, _ := netip.ParseAddr(address)
 	client = client.Unmap()
 	named := slices.ContainsFunc(s.networks, func(p netip.Prefix) bool { return p.Bits() > 0 && p.Contains(client) })
-	if _, isServer := s.programs.Get(host); !isServer && !named && !client.IsLoopback() && !client.IsPrivate() {
+	_, isServer := s.programs.Get(host)
+	inside := named || isServer && host != "" || client.IsLoopback()
+	if len(hops) == 0 || !inside && !client.IsPrivate() {
 		return hop{}
 	}
-	for _, h := range hops {
-		if program, ours := s.programs.Get(h.server); ours && h.server != "" && strings.HasPrefix(h.program, program) {
-			return h
-		}
+	h := hops[0]
+	program, ours := s.programs.Get(h.server)
+	ours = ours && h.server != "" && strings.HasPrefix(h.program, program)
+	_, remembered := s.passages.Get(h.place)
+	switch {
+	case remembered:
+		return h
+	case !inside: // A private address may be a gateway's, which passes on what strangers write.
+		return hop{}
+	case ours && (h.queueID != "" || h.authenticated):
+		return h
+	case named && !client.IsLoopback() && h.queueID != "": // That host may not have connected since the milter started.
+		return h
+	case h.client != "" || ours: // It is a filter's, or from before the queue. What is below it is its own client's word.
+		return s.earlierHop(h.host, h.client, hops[1:])
 	}
-	// Another host may not have connected since the milter started.
-	if at := slices.IndexFunc(hops, func(h hop) bool { return h.queueID != "" }); at >= 0 && named && !client.IsLoopback() {
-		return hops[at]
-	}
-	return hop{}
+	return s.earlierHop(host, address, hops[1:])
 }

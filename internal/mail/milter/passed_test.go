@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 
 	"tallyfold.org/tallyfold/client"
@@ -50,16 +51,23 @@ func TestOnlyAMessageThatHasPassedKeepsItsHeader(t *testing.T) {
 
 func TestAcceptedMailIsNotJudgedByAMilterThatHasJustStarted(t *testing.T) {
 	queued, backup := received("mx (Postfix) with ESMTPS id A1"), received("mx2 (Postfix) with ESMTP id A1")
+	from := func(client, field string) string { return strings.Replace(field, "192.0.2.7", client, 1) }
+	unqueued := received("mx (Postfix) with ESMTP")
 	for name, tc := range map[string]struct{ daemon, client, fields, want string }{
-		"back from a filter":          {"", "127.0.0.1", "X-Tallyfold: allowed\r\n" + queued, "remove 1\nX-Tallyfold allowed\naccept"},
-		"below the filter's own line": {"", "127.0.0.1", received("mx (mx [127.0.0.1]) (amavis) with ESMTP id x") + queued, "accept"},
-		"a local user's":              {"", "127.0.0.1", "Received: by mx (Postfix, from userid 1000)\n\tid A1; Mon\r\n", "accept"},
-		"a user's, before the queue":  {"", "127.0.0.1", received("mx (Postfix) with ESMTPSA"), "accept"},
-		"with its lines removed":      {behindFilter, "192.0.2.9", "", "accept"},
-		"from a backup host":          {"", "198.51.100.2", backup, "accept"},
-		"before the queue":            {"", "127.0.0.1", received("mx (Postfix) with ESMTP") + queued, "550"},
-		"with a forged line":          {"", "192.0.2.7", queued, "550"},
-		"fetched from elsewhere":      {"", "127.0.0.1", backup, "550"},
+		"back from a filter":           {"", "127.0.0.1", "X-Tallyfold: allowed\r\n" + queued, "remove 1\nX-Tallyfold allowed\naccept"},
+		"below the filter's own line":  {"", "127.0.0.1", from("127.0.0.1", received("mx (mx [127.0.0.1]) (amavis) with ESMTP id x")) + queued, "accept"},
+		"a local user's":               {"", "127.0.0.1", "Received: by mx (Postfix, from userid 1000)\n\tid A1; Mon\r\n", "accept"},
+		"a user's, before the queue":   {"", "127.0.0.1", received("mx (Postfix) with ESMTPSA"), "accept"},
+		"with its lines removed":       {behindFilter, "192.0.2.9", "", "accept"},
+		"from a backup host":           {"", "198.51.100.2", backup, "accept"},
+		"from Exim":                    {"", "198.51.100.2", received("mx2 with esmtps  (TLS1.3) tls TLS_AES\n\t(Exim 4.96)\n\t(envelope-from <a@b.example>)\n\tid 1a-2b"), "accept"},
+		"a backup's, before the queue": {"", "127.0.0.1", from("198.51.100.2", unqueued) + backup, "accept"},
+		"after a long greeting":        {"", "127.0.0.1", strings.Replace(unqueued, "a.example", strings.Repeat("a", 2040), 1) + queued, "550"},
+		"forged, by a private address": {"", "10.0.0.9", queued, "550"},
+		"forged, through a gateway":    {"", "127.0.0.1", backup + queued, "550"},
+		"before the queue":             {"", "127.0.0.1", received("mx (Postfix) with ESMTP") + queued, "550"},
+		"with a forged line":           {"", "192.0.2.7", queued, "550"},
+		"fetched from elsewhere":       {"", "127.0.0.1", backup, "550"},
 	} {
 		node := listedAsSpam("stamp")
 		c := configFor(node)

@@ -183,6 +183,9 @@ func placeOf(m protocol.Modifier) place {
 // passOn gives a message that is not to be judged the header that it had at its earlier place, if it had one.
 func (s *session) passOn(log *slog.Logger, m protocol.Modifier, earlier place) error {
 	first, remembered := s.site.passages.Get(earlier)
+	if !remembered { // The host may be one that uses the scan port.
+		first.result, remembered = s.config.Scanner.Answered(earlier.queueID)
+	}
 	switch {
 	case remembered && (!s.local || first.author == maphash.String(authorSeed, s.author)):
 		if earlier.server == placeOf(m).server { // It has got past a content filter.

@@ -66,7 +66,7 @@ func (s *Scanner) answer(w http.ResponseWriter, r *http.Request, log *slog.Logge
 		return
 	}
 	// A filter that Exim calls gets what Exim got. It is not told the signer, since only Exim knows whether the message is accepted.
-	line, again := s.answers.Get(in.queueID)
+	line, again := s.Answered(in.queueID)
 	if !again || in.server != "" {
 		result := s.Scan(log, in)
 		line = result.String()
@@ -78,6 +78,9 @@ func (s *Scanner) answer(w http.ResponseWriter, r *http.Request, log *slog.Logge
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	fmt.Fprintln(w, line)
 }
+
+// Answered returns what the port told a mail server of a recent message, without its signer.
+func (s *Scanner) Answered(queueID string) (line string, found bool) { return s.answers.Get(queueID) }
 
 func (in *Incoming) setEnvelope(h http.Header) {
 	in.SetClient(h.Get("Client-IP"))

@@ -39,6 +39,7 @@ func (r Result) String() string {
 		{"count", strconv.Itoa(r.Count)},
 		{"age_s", strconv.FormatInt(r.AgeSeconds, 10)},
 		{"epoch", strconv.FormatUint(r.Epoch, 10)},
+		{"whole", r.Whole},
 		{"signer", r.Signer},
 		{"fingerprint", r.Fingerprint},
 	} {

@@ -30,6 +30,8 @@ func TestMailThatCameAsKnownOrAllowedIsNotReported(t *testing.T) {
 	}{
 		"allowed":                     {allowed + plain, nil, client.Allowed},
 		"without a field that it had": {known + broken, nil, client.Known},
+		"a user's":                    {"X-Spam-Tallyfold: uncounted; reason=own\r\n" + plain, nil, client.Uncounted},
+		"scanned by its sender too":   {allowed + "X-Spam-Tallyfold: not_popular; fingerprint=ab\r\n" + plain, nil, client.Allowed},
 		"never signed":                {known + plain, nil, client.Taken},
 		"straight from its sender":    {allowed + plain, http.Header{"Client-Ip": {"192.0.2.7"}}, client.Taken},
 		"SpamAssassin says otherwise": {"X-Spam-Tallyfold: popular; fingerprint=ab\r\n" + allowed + plain, nil, client.Taken},

@@ -30,8 +30,8 @@ func (s *Scanner) ReportSpam(ctx context.Context, message io.Reader) (string, er
 // reportSpam takes the request headers of the scan port too.
 func (s *Scanner) reportSpam(ctx context.Context, message io.Reader, envelope http.Header) (string, error) {
 	m, verdict, err := s.readSpam(message, envelope)
-	if verdict.Status == client.Allowed { // By an envelope, or a signature, that the saved copy may no longer have.
-		return client.Allowed, nil
+	if verdict.Wanted() { // By an envelope, or a signature, that the saved copy may no longer have.
+		return verdict.Status, nil
 	}
 	if err != nil {
 		return "", err

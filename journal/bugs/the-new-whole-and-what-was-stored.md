@@ -1,0 +1,13 @@
+# The new key of the whole, and what 32c8f12 stored and sends (F31, F27)
+
+**Found by** a model that tested the fixes of the mail connectors, and had not written them.
+
+**How it showed.** A new node misread an old milter's `whole`, so stored entries missed (F31). Three reports before the upgrade and one after did not make a message `spam` (F27).
+
+**Cause.** The field had kept its name and changed its meaning. Old and new reports are of different keys.
+
+**Fix.** `whole` means what it did, and the new digest is `exact`. **F27 is open.** Reporting the old key too would join the counts, but a phishing copy has its original's old key, so that is E1 again.
+
+**Test.** `TestAFilterThatGivesOnlyAnOutlineFindsWhatWasStored`; `TestReportsFromBeforeAndAfterTheUpgradeCountTogether` is marked.
+
+**Cost.** None.
