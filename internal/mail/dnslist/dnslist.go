@@ -39,6 +39,7 @@ type Inlet interface {
 	Look(evidence.Item) inlet.Verdict
 	Sight(evidence.Item) bool
 	Standing() inlet.Verdict
+	EndsAnother(evidence.Item) bool
 }
 
 // Server is the authority for one zone.
@@ -137,7 +138,7 @@ func (s *Server) resolve(m *dns.Message, q dns.Question) {
 		m.Answers = record(q.Name, &dns.TXTResource{TXT: []string{reason(subject, v)}})
 	case labels == "" && q.Type == dns.TypeSOA:
 		m.Answers = s.authority(v.Epoch)
-	case listed || subject.branch:
+	case listed || subject.branch || subject.item != "" && s.inlet.EndsAnother(subject.item):
 		m.Authorities = s.authority(v.Epoch)
 	default:
 		m.RCode, m.Authorities = dns.RCodeNameError, s.authority(v.Epoch)

@@ -177,3 +177,11 @@ func TestAMissWhoseSightingFindsNoRoomIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestANameAboveAListedOneExists(t *testing.T) {
+	s, d := newServer(t, "claim")
+	d.Ending = "claim:" + claimed[32:]
+	if got := resolve(t, s, claimed[32:]+".bulk.example.", dns.TypeA); got != "Success serial 7" {
+		t.Errorf("got %s", got)
+	}
+}

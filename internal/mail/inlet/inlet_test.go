@@ -318,3 +318,16 @@ func TestAnItemIsAllowedThoughItIsNotListed(t *testing.T) {
 		t.Error("it is not")
 	}
 }
+
+func TestAnItemEndsALongerOneOnceThatIsListed(t *testing.T) {
+	in, n := newInlet()
+	for i := range 2 {
+		if in.EndsAnother(item(i)) {
+			t.Errorf("item %d does too soon", i)
+		}
+		long, _ := evidence.NewItem(evidence.Claim, append(make([]byte, 12), item(i).Fingerprint()...))
+		if n.list.Add(list.Entry{Item: long, Count: 9, CountedIn: 6}); !in.EndsAnother(item(i)) || in.EndsAnother(long) {
+			t.Errorf("item %d does not, or the longer one ends itself", i)
+		}
+	}
+}

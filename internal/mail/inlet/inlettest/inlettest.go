@@ -15,6 +15,8 @@ type Inlet struct {
 	Verdicts map[string]inlet.Verdict
 	Stale    string
 	Full     bool
+	// Ending is the String of an item that ends another.
+	Ending string
 	// Unsaved is what becomes of the sightings that are to be saved.
 	Unsaved error
 	// Sighted has the String of each sighting that there was room for.
@@ -51,3 +53,6 @@ func (in *Inlet) Save(items []evidence.Item, done func(error)) error {
 	done(in.Unsaved)
 	return nil
 }
+
+// EndsAnother is as [inlet.Inlet.EndsAnother].
+func (in *Inlet) EndsAnother(item evidence.Item) bool { return item.String() == in.Ending }

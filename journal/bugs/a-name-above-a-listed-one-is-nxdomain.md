@@ -1,0 +1,15 @@
+# A name above a listed one was NXDOMAIN (X7)
+
+**Found by** a model that tried public bug reports, and had not written the code.
+
+**How it showed.** With 64 digits cut 32.32, the right half got NXDOMAIN, so a strict resolver missed the listing (RFC 8020).
+
+**Cause.** That half is a fingerprint too, and was unlisted.
+
+**Fix.** The port keeps the endings of long listed fingerprints, and answers NOERROR with no address for those.
+
+**What remains.** A lapsed listing has only a hash, so its ending is unknown. The manual's cut at 63 has no such trouble at a node. The file for rbldnsd is unchanged, and has no name above a key of over 63 digits.
+
+**Tests.** `TestANameAboveAListedOneExists` (internal/mail/dnslist), `TestAnItemEndsALongerOneOnceThatIsListed` (internal/mail/inlet).
+
+**Cost.** A miss also reads the list's latest changes. Each listed fingerprint of 32 bytes or more is indexed.
