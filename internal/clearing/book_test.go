@@ -93,6 +93,7 @@ func TestRevising(t *testing.T) {
 		"any key undoes a message":          {[]Change{asks(day, "a", "b"), undoes("b")}, nil},
 		"a message undoes any of its keys":  {[]Change{asks(day, "b"), undoes("a", "b")}, nil},
 		"another with the same words stays": {[]Change{asks(day, "a", "b"), asks(day, "a", "c"), undoes("a", "c")}, []Change{asks(day, "a", "b")}},
+		"a fingerprint goes before a file":  {[]Change{asks(day, "a", "b", "c"), asks(day, "a", "wide"), undoes("a")}, []Change{asks(day, "a", "b", "c")}},
 		"another keeps a shared key":        {[]Change{asks(day, "a", "b"), asks(day, "c", "b"), undoes("a", "b")}, []Change{asks(day, "c", "b")}},
 	} {
 		if got := rulestest.Must(a.Revise(nil, start, tc.changes...)).Again(start); fmt.Sprint(got) != fmt.Sprint(tc.want) {

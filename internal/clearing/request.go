@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -110,10 +111,16 @@ func (c Change) applyTo(requests []Request) ([]Request, error) {
 
 // undo takes back the requests that fit best. Where it could mean either of two messages, it takes back neither.
 func (c Change) undo(requests []Request) ([]Request, error) {
+	fewest := math.MaxInt
+	for _, r := range requests {
+		if r.Keys[0] == c.Keys[0] {
+			fewest = min(fewest, len(r.Keys))
+		}
+	}
 	for _, fits := range []func(Request) bool{
 		func(r Request) bool { return r.within(c.Request) && c.within(r) },
 		func(r Request) bool { return r.within(c.Request) },
-		func(r Request) bool { return len(c.Keys) == 1 && r.Keys[0] == c.Keys[0] }, // one row of `clear --list`
+		func(r Request) bool { return len(c.Keys) == 1 && r.Keys[0] == c.Keys[0] && len(r.Keys) == fewest },
 	} {
 		if slices.ContainsFunc(requests, fits) {
 			return slices.DeleteFunc(requests, fits), nil
