@@ -8,6 +8,8 @@
 
 **Fix.** A vote names the version at which it was given. A service sets it aside if its folder is a copy, or if a version that it missed had carried it. A ballot names its epoch, and counts for two more. A size that the roster has stands while its voters and the silent make a quorum. An invitation names its giver's latest version, and is refused if records may have been lost since.
 
-**Tests.** `TestARestoredAuthorityCarriesNoVoteThatHasEnded`, `TestTheBallotOfASilentAuthorityLapses`, `TestAVotedSizeStandsUntilItIsWithdrawn`, `TestNobodyIsAdmittedWhileARecordIsMissing` (internal/authority/service).
+**What it broke (J21, J22).** A model that tested this fix found that a vote for a size was judged against the backup's version. So one for the size in force was set aside, and a withdrawn one kept. It is now judged when the copy wakes. A backup from before a vote still lacks it.
+
+**Tests.** `TestARestoredVoteForASizeIsJudgedByTheLatestVersion`, `TestARestoredAuthorityCarriesNoVoteThatHasEnded`, `TestTheBallotOfASilentAuthorityLapses`, `TestAVotedSizeStandsUntilItIsWithdrawn`, `TestNobodyIsAdmittedWhileARecordIsMissing` (internal/authority/service).
 
 **Cost.** A moved authority's waiting votes must be given again. Authorities of this release and of earlier ones do not count each other's ballots. A snapshot that passes for the original can still bring back a vote that was withdrawn and never carried.

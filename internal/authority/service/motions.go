@@ -116,14 +116,14 @@ func (s *service) setOldMotionsAside() error {
 			s.log.Warn("a vote is set aside, since it may have been carried or withdrawn; give it again if you still mean it", "vote", m.Change.String())
 		}
 	}
-	s.watched = watch{version: s.base.Roster.Version}
+	s.watched = watch{version: s.base.Roster.Version, copied: s.watched.copied && !s.awake}
 	return nil
 }
 
 func (s *service) mayHaveEnded(m motion) bool {
 	copied := s.watched.copied && m.Copy != copyName(s.witness)
 	if m.Stands() {
-		return copied && !s.base.Has(m.Change)
+		return copied && s.awake && !s.base.Has(m.Change) // Until it wakes, its latest version may be the backup's.
 	}
 	if copied {
 		return true

@@ -211,3 +211,28 @@ func TestANetworkThatNeverNamedItsTrustGetsTheSafeOne(t *testing.T) {
 		t.Error("it undoes its operator's vote")
 	}
 }
+
+// The copy runs for a while before it gets the versions that it lacks.
+func TestARestoredVoteForASizeIsJudgedByTheLatestVersion(t *testing.T) {
+	t.Parallel()
+	for _, withdrawn := range []bool{false, true} {
+		m, wanted := newMeeting(t, 1), size("planned_mail", 28)
+		s := m.open(0)
+		m.sit(2, s)
+		check(t, Vote(s.Dir, wanted))
+		restore := backUp(t, s.Dir)
+		if m.carry(wanted, s); withdrawn {
+			restore = backUp(t, s.Dir)
+			check(t, Withdraw(s.Dir, wanted))
+			m.carry(size("daily_mail", 7000), s)
+		}
+		restore()
+		copied := m.open(0)
+		m.sit(1, copied)
+		check(t, copied.Merge(s.Chain()))
+		check(t, Resume(s.Dir))
+		if m.carry(size("daily_mail", 8000), copied); copied.base.Has(wanted) == withdrawn {
+			t.Errorf("withdrawn: %v; the size is %d", withdrawn, copied.Roster(0).Sizes.PlannedMail)
+		}
+	}
+}
