@@ -27,3 +27,17 @@ func TestAReportWithoutRoomStillCompletesACount(t *testing.T) {
 		}
 	}
 }
+
+// The window keeps a renewal under its original's date. Only the member knows that it is fresh.
+func TestOldReportsThatComeAfterARenewalCompleteACountOfItsEpoch(t *testing.T) {
+	w := newTown(t, 5, 100)
+	w.passEpochs(20)
+	w.restartAll()
+	h := w.houses[w.net.Layout.At(0, 0)]
+	w.file(w.net.Report(item, 0, 2).Renew(w.net.Version.Network, w.net.Key(0), w.wall))
+	h.Tick(w.now(h), w.heard, true)
+	kept, _ := h.take(w.now(h), w.net.Reports(item, 4, 2)[1:])
+	if h.noteGrowth(w.now(h), item, 2); len(kept) != 3 || !slices.Contains(h.out.Grown, role.Growth{Item: item, Epoch: w.epoch()}) {
+		t.Errorf("after %d more reports, the prover is told of %v", len(kept), h.out.Grown)
+	}
+}

@@ -191,7 +191,8 @@ func (k *Keeper) signerOf(r evidence.Report) uint64 {
 // An item with no report since just before the start is left alone: the peer cannot know which of those were listed.
 func (k *Keeper) noteGrowth(now role.Moment, item evidence.Item, epoch uint64) {
 	records, newest := k.store.survey(item)
-	if k.Refused > 0 && records > 0 { // The member has those that had no room. To count some twice only has the prover look.
+	// The member has those that had no room, and the dates of renewals. To count some twice only has the prover look.
+	if k.Refused > 0 && records > 0 || records >= k.seat.Sizes().Need {
 		for _, dated := range k.member.StoredEpochs() {
 			if more := k.member.StoredOf(item, dated); more > 0 {
 				records, newest = records+more, max(newest, dated)
