@@ -81,7 +81,7 @@ func (p *Peer) noteUpdate(made time.Time) {
 // noteCaughtUp makes no note while the member is unconfirmed, so that a restart does not end its doubt.
 func (p *Peer) noteCaughtUp(t *term) {
 	epoch := p.feed.Standing.Epoch
-	p.noteFounding(t.rules.Roster)
+	p.noteFounding(p.rosters.At(p.now.Epoch))
 	if t.kept = t.kept || t.member.Batches.Complete; t.kept && epoch > t.notedIn && !t.member.Unconfirmed() {
 		if _, ok := p.disk.Append(wire.Message{Kind: caughtUpNote, Period: t.rules.Period(epoch)}); ok {
 			t.notedIn = epoch

@@ -52,3 +52,16 @@ func TestFoundersThatStartAfterTwoReseedsNeedNotWaitForTheLast(t *testing.T) {
 		t.Errorf("the members signed %v", townCounts(got, nil))
 	}
 }
+
+func TestMembersThatAreAllWipedUnderVersionTwoAreNoNewNetwork(t *testing.T) {
+	w := newTown(t, 5, 20*time.Second, func(s *roster.Sizes) { s.Window.Seconds = 3600 })
+	all, item := w.Roster.IDs(), w.claimAt(0)
+	w.change(w.Next(3, func(*roster.Draft) {}))
+	w.runInto(4, time.Second)
+	w.save(item, 0, 1, 2)
+	w.kill(all...)
+	w.wipe(all...)
+	w.runInto(12, time.Second)
+	w.ask(0, item, w.epoch())
+	w.wantNoLowCount(0, nil, all...)
+}
