@@ -52,6 +52,8 @@ type machine struct{ *fakeNode }
 
 func (m machine) Standing() peer.Standing { return m.standing }
 
+func (m machine) Screen(clock.Time, []evidence.Item, int) error { return nil }
+
 func (m machine) Claim(now clock.Time, item evidence.Item, waited time.Duration) (uint64, error) {
 	if m.refusal != nil || m.follows {
 		return 0, m.refusal
