@@ -7,6 +7,7 @@ package store
 import (
 	"cmp"
 	"hash/maphash"
+	"iter"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
@@ -60,6 +61,19 @@ func (r Ref) Len() int { return int(r.offsetHighAndLength & (1<<lengthBits - 1))
 
 // Part returns the Ref of some bytes that start so far into r's.
 func (r Ref) Part(at int, bytes []byte) Ref { return newRef(r.offset()+int64(at), bytes) }
+
+// Parts yields where each of a logged body's reports is.
+func (r Ref) Parts(reports []evidence.Report) iter.Seq2[int, Ref] {
+	return func(yield func(int, Ref) bool) {
+		var space [evidence.MaxReportBytes]byte
+		for i, at := 0, 0; i < len(reports); i++ {
+			ref := r.Part(at, reports[i].Pack(space[:0]))
+			if at += ref.Len(); !yield(i, ref) {
+				return
+			}
+		}
+	}
+}
 
 // Holds says whether these are the bytes that r refers to, without reading them.
 func (r Ref) Holds(bytes []byte) bool { return r.Len() == len(bytes) && r.sum == sum(bytes) }

@@ -158,3 +158,24 @@ func TestSavedReportsOutliveMoreLateVersionsThanAreKept(t *testing.T) {
 	w.save(split, 2, 3)
 	w.wantListed(split, asker, 4)
 }
+
+// The same, but all have lost version 1.
+func TestSavedReportsOutliveTheLossOfTheirVersion(t *testing.T) {
+	const gone, asker, late = 0, 4, 14
+	w := newTown(t, 8, 20*time.Second)
+	var versions []*roster.Roster
+	for next := w.Next(2); len(versions) <= roster.Kept; next = next.Next(next.Roster.FromEpoch + 1) {
+		versions = append(versions, next.Roster)
+	}
+	item := w.claimAt(0)
+	w.runInto(late, time.Second)
+	w.save(item, gone, 1, 2)
+	w.kill(gone)
+	w.run(time.Second)
+	for _, p := range w.peers[1:] {
+		p.rosters = versions[1:]
+		w.restart(p.id)
+	}
+	w.deliver(item, 3)
+	w.wantListed(item, asker, 4)
+}
