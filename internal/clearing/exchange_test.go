@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
@@ -314,5 +315,27 @@ func BenchmarkIdleTick(b *testing.B) {
 	for n := w.nodes[0]; b.Loop(); {
 		n.book.Advance(start)
 		n.Tick(w.now, false, nil)
+	}
+}
+
+// Each plea takes two seconds to reach one node, as a large one does on the line that a host's followers share.
+func TestAPleaThatIsSlowToComeIsNotFetchedFromEveryNeighbour(t *testing.T) {
+	if knownbug.Open(t, "C10", `neighbours sent it the same plea`) {
+		return
+	}
+	w := newTown(t, 13)
+	n := w.nodes[12]
+	w.disconnect(n)
+	plead(t, w.nodes[0].book, w.authority(0), asks(day, "news"))
+	w.run(5 * time.Second)
+	w.connect(n)
+	copies := 0
+	for end := w.now + 2*time.Second; w.now < end; w.tick() {
+		waiting := len(n.inbox)
+		n.inbox = slices.DeleteFunc(n.inbox, func(l letter) bool { return l.frame[1] == giving })
+		copies += waiting - len(n.inbox)
+	}
+	if copies > len(n.neighbours)/2 {
+		t.Errorf("%d of its %d neighbours sent it the same plea", copies, len(n.neighbours))
 	}
 }

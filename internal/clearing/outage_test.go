@@ -3,6 +3,8 @@ package clearing
 import (
 	"testing"
 	"time"
+
+	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // Three of seven have cleared a message. One of those is down, with two others, when the remaining four come back with empty disks.
@@ -57,5 +59,29 @@ func TestWhatEndsTheWaitAfterAnOutage(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Every disk that has the pleas is away for longer than the list waits.
+func TestEmptyDisksVouchForNothingHoweverLongTheRestAreAway(t *testing.T) {
+	if knownbug.Open(t, "C3", `answers without the clearing`) {
+		return
+	}
+	w := newTown(t, 7)
+	w.askEnough(asks(day, "news"))
+	w.await("news", true, 5*time.Second)
+	away, back := w.nodes[:3], w.nodes[3:]
+	for _, n := range back {
+		w.wipe(n)
+		n.Sound = true
+	}
+	for _, n := range away {
+		w.disconnect(n)
+	}
+	w.run(time.Minute)
+	for _, n := range back {
+		if !n.Behind() && !n.book.Cleared([]byte(key("news"))) {
+			t.Errorf("node %d answers without the clearing", n.id)
+		}
 	}
 }

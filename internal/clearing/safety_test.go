@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
@@ -105,7 +106,22 @@ func TestANewcomersPleaSpreadsBeforeItIsAnybodysNeighbour(t *testing.T) {
 	w.await("news", true, 2*time.Second)
 }
 
-func TestAMemberThatReturnsIsHandedItsLastPlea(t *testing.T) {
+func TestAMemberThatReturnsIsHandedItsLastPlea(t *testing.T) { leaveAndReturn(t, func(*town) {}) }
+
+func TestAMemberThatReturnsIsHandedItsLastPleaThoughDisksWereReplacedInTurn(t *testing.T) {
+	if knownbug.Open(t, "B3", `it may sign: true; it has been handed <nil>`) {
+		return
+	}
+	leaveAndReturn(t, func(w *town) {
+		for _, n := range w.nodes[:4] {
+			n.neighbours = slices.DeleteFunc(slices.Clone(n.neighbours), func(id roster.ID) bool { return id == 4 })
+			w.wipe(n)
+			w.run(10 * time.Second)
+		}
+	})
+}
+
+func leaveAndReturn(t *testing.T, meanwhile func(*town)) {
 	w := newTown(t, 5)
 	last := plead(t, w.nodes[4].book, w.member(4), asks(day, "news"))
 	w.run(time.Second)
@@ -115,6 +131,7 @@ func TestAMemberThatReturnsIsHandedItsLastPlea(t *testing.T) {
 	for _, n := range w.nodes {
 		n.book.SetVoices(w.voices())
 	}
+	meanwhile(w)
 	back := &resident{id: 5, neighbours: []roster.ID{0, 1, 2, 3}, Exchange: NewExchange(w.net, NewBook(w.voices(), start))}
 	back.Self, w.nodes = back.id, append(w.nodes, back)
 	w.connect(back)

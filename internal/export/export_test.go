@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
@@ -28,20 +29,37 @@ func TestAFetchedListingThatIsPopularAgainHasOneEntry(t *testing.T) {
 	}
 }
 
+var pastClaim = "claim:" + strings.Repeat("ab", 20)
+
+// readUnder reads a node with one scheme, which remembers pastClaim, and knows those names.
+func readUnder(t *testing.T, scheme string, names ...string) (List, error) {
+	item, _ := parse(pastClaim)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		json.NewEncoder(w).Encode(map[string]any{
+			"/v1/status":           client.Status{Schemes: []string{scheme}},
+			"/v1/remembered":       client.Hashes{Hashes: binary.BigEndian.AppendUint64(nil, rules.NoteHash(item))},
+			"/v1/remembered/names": client.Names{Popular: names},
+		}[r.URL.Path])
+	}))
+	defer node.Close()
+	return Read(t.Context(), client.New(node.URL, nil))
+}
+
 func TestASchemeThatWasVotedOutIsLeftOut(t *testing.T) {
-	name := "claim:" + strings.Repeat("ab", 20)
-	item, _ := parse(name)
 	for scheme, want := range map[string]int{"claim": 1, "stamp": 0} {
-		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			json.NewEncoder(w).Encode(map[string]any{
-				"/v1/status":           client.Status{Schemes: []string{scheme}},
-				"/v1/remembered":       client.Hashes{Hashes: binary.BigEndian.AppendUint64(nil, rules.NoteHash(item))},
-				"/v1/remembered/names": client.Names{Popular: []string{name}},
-			}[r.URL.Path])
-		}))
-		defer node.Close()
-		if l, err := Read(t.Context(), client.New(node.URL, nil)); err != nil || len(l.Remembered) != want || len(l.Unnamed) > 0 {
+		if l, err := readUnder(t, scheme, pastClaim); err != nil || len(l.Remembered) != want || len(l.Unnamed) > 0 {
 			t.Errorf("under %s: got %+v, %v", scheme, l, err)
 		}
+	}
+}
+
+func TestAnUnnamedListingOfASchemeThatWasVotedOutIsLeftOut(t *testing.T) {
+	if knownbug.Open(t, "F7", `still has the claim's hash`) {
+		return
+	}
+	if l, err := readUnder(t, "stamp"); err != nil {
+		t.Fatal(err)
+	} else if len(l.Unnamed) > 0 {
+		t.Error("the export of a network of stamps still has the claim's hash")
 	}
 }

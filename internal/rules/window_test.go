@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/network/sig/sigtest"
@@ -121,5 +122,22 @@ func TestALongerWindowBringsBackNothingThatHadExpired(t *testing.T) {
 				t.Errorf("under version %d a report of epoch %d gives %v", v.Roster.Version, dated, err)
 			}
 		}
+	}
+}
+
+func TestAWindowThatGrowsAsMembersLeaveBringsBackNothingThatHadExpired(t *testing.T) {
+	if knownbug.Open(t, "W4", `had expired, and counts again`) {
+		return
+	}
+	first := rulestest.New(9, func(s *roster.Sizes) { s.Window = roster.Window{Seconds: 86400, DailyMail: 1_000_000} })
+	const dated = 10
+	expired := dated + first.Roster.WindowEpochs(first.Genesis.Epoch) + 1
+	second := first.Next(expired+5, func(d *roster.Draft) { _, _ = d.Leave(7), d.Leave(8) })
+	reports := []evidence.Report{first.Report(rulestest.Item(1), 0, dated)}
+	if first.CheckCounted(expired, reports) == nil {
+		t.Fatal("setting up: the report has not expired")
+	}
+	if second.CheckCounted(second.Roster.FromEpoch, reports) == nil {
+		t.Error("the report had expired, and counts again")
 	}
 }

@@ -15,3 +15,5 @@
 **Tests.** `TestSavedReportsAreListedHoweverLateAJuryWorks`, `TestReportsThatWereSavedOnBothSidesOfASplitAreListed` (internal/lab/ambush).
 
 **Cost.** A member that was cut off offers the items that were listed meanwhile, in up to eight epochs, and the other jurors ignore them.
+
+**Expected to fail,** for what remains: `TestReportsFromBothSidesOfASplitAreListedThoughTheirKeepersRestart`.

@@ -15,3 +15,5 @@
 **Tests.** `TestFormerMembersAloneListNothingByOverdueClaims`, `TestALateVersionVoidsNoSavedReport` (internal/lab/ambush), `TestAnOverdueReportIsNotFiledAndLingersNoLongerThanABackdatedOne` (internal/rules).
 
 **Cost.** A change of protocol. A key that has left can stand in tallies for two windows, where it was one; in proofs too, if any claims are trusted. Without a window nothing has changed, and a retired source's stamps are still void.
+
+**Expected to fail,** for what remains: `TestALateVersionVoidsNoSavedReportWhereThereIsNoWindow`.

@@ -11,3 +11,5 @@
 **Tests.** `TestALongerWindowBringsBackNothingThatHadExpired` (internal/rules).
 
 **Cost.** Such a roster has a new form. A window that grows with no vote, because the network has shrunk, names nothing, and can still bring back what is left of one segment.
+
+**Expected to fail,** for what remains: `TestAWindowThatGrowsAsMembersLeaveBringsBackNothingThatHadExpired`.

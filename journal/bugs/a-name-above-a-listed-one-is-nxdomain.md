@@ -13,3 +13,5 @@
 **Tests.** `TestANameAboveAListedOneExists` (internal/mail/dnslist), `TestAnItemEndsALongerOneOnceThatIsListed` (internal/mail/inlet).
 
 **Cost.** A miss also reads the list's latest changes. Each listed fingerprint of 32 bytes or more is indexed.
+
+**Expected to fail,** for what remains: `TestAnItemEndsALongerOneThatIsRemembered`.

@@ -13,3 +13,5 @@
 **Tests.** `TestAMemberThatReturnsIsHandedItsLastPlea`, `TestOthersPleasCountUntilTheyHaveNoVoiceAndAreKeptForTheirReturn`.
 
 **Cost.** A new frame, and up to 8 MiB of memory and disk.
+
+**Expected to fail,** for what remains: `TestAMemberThatReturnsIsHandedItsLastPleaThoughDisksWereReplacedInTurn`.

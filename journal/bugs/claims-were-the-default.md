@@ -16,6 +16,10 @@ and nobody else does. Each other peer receives the same bytes in both, so it lis
 With claims they need nothing to do that (N20). With stamps they must really be delivered the item, which they can
 arrange by mailing it to themselves through the gateways (N21). Only knowing who lies would tell the runs apart.
 
+Nor does `stale` help, as it does for most bugs. The peers would say it in both runs, for as long as the liars like, and in the first that breaks promise 1. So promises 1 and 2 conflict, if promise 2 counts only honest holders.
+
+**What that leaves of the brief.** Promise 2 counts the liars that hold an item too. Claims that liars could have made give only [`reported`](../popular-and-reported.md), and with stamps each false holder costs a real delivery.
+
 **Test, expected to fail.** `TestLiarsCannotListWhatHardlyAnyHonestPeerHolds` (internal/lab/ambush), under each scheme.
 
 **Cost.** Founders must choose gateways to trust, or name `claim`. In a network of stamps a relay with no source key counts no mail.

@@ -13,3 +13,5 @@
 **Tests.** `TestEmptyDisksVouchForNothingAfterACut`.
 
 **Cost.** It takes a majority where it took over a third, so more nodes wait after an outage in which disks were lost.
+
+**Expected to fail,** for what remains: `TestEmptyDisksVouchForNothingHoweverLongTheRestAreAway`.

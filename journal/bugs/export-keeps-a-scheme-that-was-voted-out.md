@@ -13,3 +13,5 @@
 **Tests.** `TestASchemeThatWasVotedOutIsLeftOut` (internal/export).
 
 **Cost.** None.
+
+**Expected to fail,** for what remains: `TestAnUnnamedListingOfASchemeThatWasVotedOutIsLeftOut`.

@@ -20,6 +20,8 @@ an item that it holds sends the same bytes either way. So no price, by holders o
 must list them all, and 333 liars can make 87,000 a second. To verify those takes a juror eight cores, and every peer would have to keep 26 million entries an epoch.
 Certifying loud items apart would spare the peers, but not the jury. To answer `stale` while any is held back would let liars keep every peer stale for good.
 
+**So two demands of the brief conflict.** Liars can mail each junk item to 0.5% of the honest relays. It is then popular by the brief's own measure, and promise 1 has 95% of the peers list it. Liars choose how many such items there are, so no bound on a peer's load can hold beside that promise. We keep the bound.
+
 **What it takes.** Nearly all of a campaign's holders must be loud. It is listed as soon as it has reached T quiet relays, and
 mailing over half of the relays [makes nobody loud](mailed-junk-buried-real-campaigns.md).
 

@@ -15,7 +15,9 @@
 In one run that is true, and the other six have yet to appear. In another the seventh lies: it has listed an item with the other six, who are now down. The late six get the same messages in both, so they answer alike.
 They deny the item in the second run, or else absent or silent founders keep every new network `stale` of unlisted items for its first four epochs. With 49% late and 13% lying, the first run has no more out than promise 4 allows.
 
-**Tests.** `TestNewcomersDoNotVouchForEachOthersEmptyLists`. `TestLateFoundersDoNotVouchForAnEmptyDisk`, `TestANetworkIsFoundedWithoutAThirdOfItsFounders`. Open: `TestALiarDoesNotMakeLateFoundersAMajority`.
+**A larger quorum was tried too.** With five sixths of the witnesses behind each denial, the marked test passed. But a silent sixth then kept every node stale, and [no smaller quorum is safe](peers-behind-liars-denied-listed-items.md#an-attempt-that-failed-for-p7-and-d46-too).
+
+**Tests.** `TestNewcomersDoNotVouchForEachOthersEmptyLists`. `TestLateFoundersDoNotVouchForAnEmptyDisk`, `TestANetworkIsFoundedWithoutAThirdOfItsFounders`. Open: `TestTwoLiarsDoNotMakeLateFoundersAQuorum`.
 `TestAMemberThatIsNobodysNeighbourFetchesTheRosters` had relied on the bug: it wanted four peers with new keys and empty disks to be ready while the fifth was away. Now they must have an epoch then, and be ready once it is back.
 
 **Cost.** Where newcomers and absent peers together are over half of a newcomer's neighbours, and some are absent, it says `stale` of unlisted items for up to four epochs, as after an outage (N85).

@@ -40,6 +40,8 @@ In one run the 12 are silent liars, and an even split has just healed. Promise 4
 In another the 12 are honest. They listed an item with this peer and 12 liars while 11 were cut off, and then crashed. Its disk is an old one, and the liars act as if they had been cut off too.
 It has the same disk and gets the same messages in both. So it denies the item in the second, or breaks that promise in the first.
 
+**A larger quorum was tried too.** With five sixths of the witnesses behind each denial, the marked test passed. But a silent sixth then kept every node stale, and [no smaller quorum is safe](peers-behind-liars-denied-listed-items.md#an-attempt-that-failed-for-p7-and-d46-too).
+
 **Tests.** `TestPeersWithOldDisksDenyNothingThatTheAbsentHave`, `TestPeersThatNearlyAllHaveOldDisksDenyNothingThatTheAbsentHave`, `TestLiarsWordDoesNotEndTheWaitForTheAbsent`,
 `TestPeersWithEmptyDisksDenyNothingThatTheAbsentHave`, `TestAnEmptyDiskDoesNotVouchForExpiredBackups`, `TestPeersThatWereCutOffDoNotVouchForOldDisks`, and the scene `rollback`. That the doubt ends: `TestPeersThatNeverComeBackAreNotAwaitedForEver`,
 `TestPeersThatKeptRunningEndTheWaitForTheAbsent`, `TestAnEvenSplitLeavesNoDoubt`, `TestAPowerCutWhileAThirdAreSilentStopsNoListing`.

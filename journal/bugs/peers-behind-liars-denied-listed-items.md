@@ -30,3 +30,16 @@ That is `09fc76e` against `c1cfd73`, one run each. The wire format changed.
 ## Since then
 
 [Witnessed heads](../heads.md) replace checkpoints, and narrow what remains to a cut-off quorum.
+The open test is now `TestAQuorumCutOffBehindLiarsWhoVoteOnBothSidesDeniesNoListedItem`.
+
+## An attempt that failed, for P7 and D46 too
+
+A model that judged the open bugs again, and had not written the code, made it at `32c8f12`.
+
+A denial is safe if its sound signers share an honest one with every majority. With a third lying, that takes five sixths of the witnesses, and is one line in `rules/head.go`.
+With it the marked tests of all three bugs passed, and lookups still said `popular` with 13 of 34 down.
+
+But a silent sixth then stops every denial, for as long as it likes. Of 361 quick ambushes, 21 failed. In `TestReportsAreSavedWhileLiarsAreSilent` every list was stale, which breaks promise 1. It was not kept.
+
+**No other quorum works.** Listing is owed with 62% of the peers. To share an honest witness with every such set, a denial needs over 38% + 33% = 71%. A silent third leaves 67%.
+So two promises conflict: that nodes deny while a third are silent, and that no cut makes them deny a listed item.

@@ -11,3 +11,5 @@
 **Test.** `TestAnswers` in `pyzor`, `TestAMissWhoseSightingFindsNoRoomIsRefused`, `TestAnItemIsAllowedThoughItIsNotListed`.
 
 **Cost.** New digests are answered no faster than the node counts them: 6,000 in turn took 5.0 s. In `tallylab compare`, flat out, it answered 100,000 checks a second on an idle machine and counted one new digest in sixteen. On three cores of a busy one it now answers 6,200, and counts all. A crash can still lose a hit's sighting, and those of the DNS port.
+
+**Expected to fail,** for what remains: `TestAMissWhoseSightingCannotBeSavedIsRefused`.

@@ -11,3 +11,5 @@
 **Test.** `TestMailThatGotNoAnswerIsSentAgainOrLoggedAsGivenUp`. `TestSlownessIsBounded` now waits, after its checks, for its kept message to expire.
 
 **Cost.** A stop can take 5 s more. The milter has no disk, so what it keeps is still lost if it stops while its node is away.
+
+**Expected to fail,** for what remains: `TestMailThatGotNoAnswerOutlastsARestartOfTheMilter`.

@@ -14,6 +14,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/core/role/roletest"
 	"tallyfold.org/tallyfold/internal/core/route"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -463,4 +464,35 @@ func (s *stage) offerTooManyRecounts(ballotTakes time.Duration) (proposed, plann
 		}
 	}
 	return proposed, seconds * network.Roster.Sizes.PlannedListings
+}
+
+// A liar offers the same recount after an honest member, and never sends it.
+func TestALaterOfferDoesNotKeepAnEarlierOneFromBeingRequested(t *testing.T) {
+	if knownbug.Open(t, "V6", `it asks only peers \[2\]`) {
+		return
+	}
+	const honest, liar = 1, 2
+	s := &stage{}
+	s.Begin(jury.Jurors[100], s, transcript.Verbs{})
+	proof := network.Proof(roletest.Item(1), 40, jury.Epoch)
+	s.List.Add(rules.Entry{Item: proof.Item, Count: 4, CountedIn: jury.Epoch})
+	var sent []wire.Message
+	for _, origin := range []roster.ID{honest, liar} {
+		m := network.OfferOf(proof, jury.Epoch).Along(0, origin, s.Seat.Self)
+		sent = append(sent, s.j.TakeOffer(s.Now, m, rulestest.Must(network.ReadOffer(m)))...)
+	}
+	s.j.TakeProposal(s.Now, jury.Jurors[0], network.Proposal(s.Now.Wall, network.EntryOf(proof)), false)
+	for range params.BallotLife / params.Tick {
+		s.Now.Time = s.Now.Add(params.Tick)
+		sent = append(sent, s.j.Tick(s.Now, func(roster.ID) bool { return true }).Messages...)
+	}
+	var asked []roster.ID
+	for _, m := range sent {
+		if m.Kind == wire.Request {
+			asked = append(asked, m.To)
+		}
+	}
+	if !slices.Contains(asked, honest) {
+		t.Errorf("peer %d has the proof, and in a ballot's life it asks only peers %v", honest, asked)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -89,8 +90,22 @@ func TestSavedReportsAreListedHoweverLateAJuryWorks(t *testing.T) {
 	}
 }
 
-// Each half of the network is a committee, and saves two of an item's reports. They meet only when all are old.
 func TestReportsThatWereSavedOnBothSidesOfASplitAreListed(t *testing.T) {
+	saveOnBothSides(t, func(*world) {})
+}
+
+func TestReportsFromBothSidesOfASplitAreListedThoughTheirKeepersRestart(t *testing.T) {
+	if knownbug.Open(t, "W8", `waited 40s for the listing`) {
+		return
+	}
+	saveOnBothSides(t, func(w *world) {
+		w.restart(slices.DeleteFunc(slices.Clone(w.Roster.IDs()), func(id roster.ID) bool { return w.peers[id].down })...)
+		w.run(w.Genesis.Epoch)
+	})
+}
+
+// Each half of the network is a committee, and saves two of an item's reports. They meet only when all are old.
+func saveOnBothSides(t *testing.T, beforeTheHeal func(*world)) {
 	w := newTown(t, 24, 10*time.Second, func(s *roster.Sizes) { s.CommitteeSize, s.Window.Seconds = 12, 3600 })
 	item, one, other := w.item(evidence.Stamp), w.Layout.Members(0), w.Layout.Members(1)
 	w.parted = func(a, b roster.ID) bool { return slices.Contains(one, a) != slices.Contains(one, b) }
@@ -100,6 +115,7 @@ func TestReportsThatWereSavedOnBothSidesOfASplitAreListed(t *testing.T) {
 	w.run(3 * w.Genesis.Epoch)
 	w.kill(holders...)
 	w.run(5 * w.Genesis.Epoch)
+	beforeTheHeal(w)
 	w.parted = nil
 	w.relink()
 	w.await("the listing", 4*w.Genesis.Epoch, func() bool { return w.status(one[2]).Listed == 1 })

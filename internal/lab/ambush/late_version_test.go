@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -109,4 +110,17 @@ func TestFormerMembersAloneListNothingByOverdueClaims(t *testing.T) {
 		t.Error("an item that only former members have claimed is listed")
 	}
 	w.wantHolder(0, item, w.epoch(), 8)
+}
+
+func TestALateVersionVoidsNoSavedReportWhereThereIsNoWindow(t *testing.T) {
+	if knownbug.Open(t, "O8", `report was saved, and the holders of epoch 3 are \[\]`) {
+		return
+	}
+	w := newTown(t, 7, 20*time.Second)
+	w.runInto(3, time.Second)
+	item := w.item(evidence.Claim)
+	w.save(item, 6)
+	w.giveAll(w.Next(2, func(d *roster.Draft) { _ = d.Leave(6) }).Roster)
+	w.run(w.Genesis.Epoch)
+	w.wantHolder(0, item, 3, 6)
 }

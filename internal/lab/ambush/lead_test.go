@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -95,5 +96,28 @@ func TestDawdlersCannotMultiplyUpdates(t *testing.T) {
 	slowest := s.slowestListing(lasts, s.honest, func(evidence.Item) {})
 	if perSecond := float64(len(updates)) / lasts.Seconds(); perSecond > 9 || slowest > 3*time.Second {
 		t.Errorf("a peer took %.1f updates a second, and a listing took %v", perSecond, slowest)
+	}
+}
+
+// staleInAMinute returns for how long a peer says stale of an item that nobody has.
+func (w *world) staleInAMinute(id roster.ID, strike func()) (stale time.Duration) {
+	rare := w.item(evidence.Stamp)
+	w.during(time.Minute, func() {
+		strike()
+		stale += step * time.Duration(w.verdicts(rare, id)["stale"])
+	})
+	return stale
+}
+
+func TestPeersStayCurrentWithoutTheFirstProposersOfHeads(t *testing.T) {
+	if knownbug.Open(t, "U27", `is stale for .* of a minute`) {
+		return
+	}
+	w := newTown(t, 36, 5*time.Minute)
+	ranks := w.Witnesses(1).Jurors
+	w.kill(ranks[:params.Proposers]...)
+	w.run(10 * time.Second)
+	if stale := w.staleInAMinute(ranks[len(ranks)-1], func() {}); stale > 5*time.Second {
+		t.Errorf("with a third down, a peer is stale for %v of a minute", stale)
 	}
 }

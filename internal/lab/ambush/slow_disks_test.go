@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -106,4 +107,29 @@ func TestWipedPeersFetchAllThatTheLastHeadCovers(t *testing.T) {
 	a.await("a head", 8*time.Second, func() bool {
 		return a.peers[wiped[0]].Standing().Epoch == 5 && a.peers[wiped[0]].Standing().Head != nil
 	})
+}
+
+func TestAPeerWhoseSyncsTakeTwoSecondsStaysCurrent(t *testing.T) {
+	if knownbug.Open(t, "U27", `is stale for .* of a minute`) {
+		return
+	}
+	w := newTown(t, 12, 5*time.Minute)
+	p, steps, syncing := w.peers[11], 0, time.Duration(0)
+	p.diskHangs = true
+	stale := w.staleInAMinute(p.id, func() {
+		if steps++; steps%10 == 0 {
+			w.deliver(w.item(evidence.Stamp), 0, 1, 2, 3, 4)
+		}
+		if p.syncing {
+			syncing += step
+		}
+		if syncing == 2*time.Second {
+			p.log.Sync()
+			p.Synced(nil)
+			p.syncing, syncing = false, 0
+		}
+	})
+	if stale > 5*time.Second {
+		t.Errorf("it is stale for %v of a minute", stale)
+	}
 }

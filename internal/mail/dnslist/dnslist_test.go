@@ -1,6 +1,7 @@
 package dnslist
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	dns "golang.org/x/net/dns/dnsmessage"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/mail/inlet"
 	"tallyfold.org/tallyfold/internal/mail/inlet/inlettest"
 )
@@ -183,5 +185,16 @@ func TestANameAboveAListedOneExists(t *testing.T) {
 	d.Ending = "claim:" + claimed[32:]
 	if got := resolve(t, s, claimed[32:]+".bulk.example.", dns.TypeA); got != "Success serial 7" {
 		t.Errorf("got %s", got)
+	}
+}
+
+func TestAMissWhoseSightingCannotBeSavedIsRefused(t *testing.T) {
+	if knownbug.Open(t, "U33", `is on no disk, and the answer is NameError`) {
+		return
+	}
+	s, d := newServer(t, "claim")
+	d.Unsaved = errors.New("the disk has failed")
+	if got := resolve(t, s, stamped+".seen.bulk.example.", dns.TypeA); got != "ServerFailure" {
+		t.Errorf("the sighting is on no disk, and the answer is %s", got)
 	}
 }

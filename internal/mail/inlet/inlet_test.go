@@ -12,6 +12,7 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -331,5 +332,20 @@ func TestAnItemEndsALongerOneOnceThatIsListed(t *testing.T) {
 		if n.list.Add(list.Entry{Item: long, Count: 9, CountedIn: 6}); !in.EndsAnother(item(i)) || in.EndsAnother(long) {
 			t.Errorf("item %d does not, or the longer one ends itself", i)
 		}
+	}
+}
+
+func TestAnItemEndsALongerOneThatIsRemembered(t *testing.T) {
+	if knownbug.Open(t, "X7", `the name above it does not exist`) {
+		return
+	}
+	in, n := newInlet()
+	long, _ := evidence.NewItem(evidence.Claim, append(make([]byte, 12), item(0).Fingerprint()...))
+	n.list.Add(list.Entry{Item: long, Count: 9, CountedIn: 6})
+	if !in.EndsAnother(item(0)) {
+		t.Fatal("setting up: it does not end the live listing")
+	}
+	if n.list.Expire(7); in.Look(long).Remembered && !in.EndsAnother(item(0)) {
+		t.Error("the longer item is still a hit, and the name above it does not exist")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // absentNode loses every message until it is back.
@@ -44,4 +45,21 @@ func TestMailThatGotNoAnswerIsSentAgainOrLoggedAsGivenUp(t *testing.T) {
 			time.Sleep(latePatience)
 		})
 	}
+}
+
+func TestMailThatGotNoAnswerOutlastsARestartOfTheMilter(t *testing.T) {
+	if knownbug.Open(t, "C6", `the node never got the message`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		first := New(configFor(&absentNode{backAt: time.Now().Add(24 * time.Hour)}))
+		first.ask(quiet, client.Message{}, time.Now())
+		first.Finish(quiet)
+		node := &absentNode{backAt: time.Now()}
+		second := New(configFor(node))
+		time.Sleep(2 * latePatience)
+		if second.Finish(quiet); node.late.Load() == 0 {
+			t.Error("the node never got the message")
+		}
+	})
 }

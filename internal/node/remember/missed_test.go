@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tallyfold.org/tallyfold/internal/core/list"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -681,13 +682,7 @@ func TestMailIsNotClearedWhileALongFetchMayYetBringItsListing(t *testing.T) {
 func TestMailIsNotClearedWhileABusyNetworksListingsAreFetched(t *testing.T) {
 	const listings, sample = 1_000_000, 200
 	synctest.Test(t, func(t *testing.T) {
-		a := newAbsence(t)
-		others := a.member(9, DefaultBudgetBytes)
-		for i := range 50 {
-			if a.add(others, i*listings/50, (i+1)*listings/50, a.startOf(uint64(1+i))); others.archive.flush() != nil {
-				t.Fatal("the archive cannot be written")
-			}
-		}
+		a := absenceFromABusyNetwork(t, listings)
 		s, stop := a.start()
 		defer stop()
 		time.Sleep(time.Minute)
@@ -942,6 +937,38 @@ func TestAFetchThatKeepsMailStaleIsShownUntilItEnds(t *testing.T) {
 			if unreadable, unfetched := s.Doubts(time.Now()); unreadable || unfetched != want || cleared(s, 0) == want {
 				t.Errorf("unreadable: %v; unfetched: %v, want %v", unreadable, unfetched, want)
 			}
+		}
+	})
+}
+
+func absenceFromABusyNetwork(t *testing.T, listings int) *absence {
+	a := newAbsence(t)
+	others := a.member(9, DefaultBudgetBytes)
+	for i := range 50 {
+		if a.add(others, i*listings/50, (i+1)*listings/50, a.startOf(uint64(1+i))); others.archive.flush() != nil {
+			t.Fatal("the archive cannot be written")
+		}
+	}
+	return a
+}
+
+func TestSomeMailIsAnsweredHalfwayThroughALongFetch(t *testing.T) {
+	if knownbug.Open(t, "U34", `it answers 0 of`) {
+		return
+	}
+	const listings, sample = 1_000_000, 200
+	synctest.Test(t, func(t *testing.T) {
+		s, stop := absenceFromABusyNetwork(t, listings).start()
+		defer stop()
+		time.Sleep(time.Minute)
+		answered := 0
+		for i := range sample {
+			if cleared(s, -1-i) {
+				answered++
+			}
+		}
+		if answered < sample/4 {
+			t.Errorf("it answers %d of %d letters that were never listed", answered, sample)
 		}
 	})
 }
