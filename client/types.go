@@ -143,7 +143,7 @@ type Certificate struct {
 	Stamps        []HolderReport `json:"stamps,omitempty" doc:"Those behind a listing by stamps, from the item's tally. tallyfold explain adds them, and tallyfold verify then checks their sources."`
 }
 
-// Update is some entries of the list, signed by a majority of a jury.
+// Update is some entries of the list, signed by a majority of a jury, or three fifths of its narrow part.
 type Update struct {
 	Epoch     uint64 `json:"epoch" doc:"The jury's."`
 	Proposal  []byte `json:"proposal" doc:"The jury's index, a time and all of the entries, packed as they were signed."`
