@@ -67,13 +67,25 @@ func TestEmptyDisksVouchForNothingHoweverLongTheRestAreAway(t *testing.T) {
 	if knownbug.Open(t, "C3", `answers without the clearing`) {
 		return
 	}
+	loseAClearing(t, func(n *resident) { n.Sound = true })
+}
+
+func TestSnapshotsDoNotVouchForEachOthersClearings(t *testing.T) {
+	if knownbug.Open(t, "P66", `answers without the clearing`) {
+		return
+	}
+	loseAClearing(t, func(n *resident) { n.Intact = true })
+}
+
+// Four of seven start with no pleas, while the askers are away.
+func loseAClearing(t *testing.T, started func(*resident)) {
 	w := newTown(t, 7)
 	w.askEnough(asks(day, "news"))
 	w.await("news", true, 5*time.Second)
 	away, back := w.nodes[:3], w.nodes[3:]
 	for _, n := range back {
 		w.wipe(n)
-		n.Sound = true
+		started(n)
 	}
 	for _, n := range away {
 		w.disconnect(n)

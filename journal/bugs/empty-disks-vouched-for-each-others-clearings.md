@@ -14,3 +14,5 @@ A loss is noted in `data/` until the node has caught up, so a second start does 
 
 **Not done:** taking every start for a loss, as heads do. An unsound node only stops denying, but one without its clearings must stop flagging.
 Every power cut after which one member stays away would then stop all listing for four epochs. So a snapshot that the mark cannot notice passes for whole.
+
+**Expected to fail,** for that: `TestSnapshotsDoNotVouchForEachOthersClearings`.

@@ -105,3 +105,42 @@ func TestTheSeedWithThreeRosterChangesInARow(t *testing.T) {
 	h, err := RunSeed(t.Context(), 8120105)
 	needNoViolation(t, h, err)
 }
+
+// A fifth of the peers restart or are wiped, and liars give no votes.
+func TestTheSeedWithOneSoundWitnessTooFew(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the seed takes up to half a minute")
+	}
+	t.Parallel()
+	if knownbug.Open(t, "U19", `stale or silent`) {
+		return
+	}
+	h, err := RunSeed(t.Context(), 8300796)
+	needNoViolation(t, h, err)
+}
+
+// A cut heals after claims that their holders' clocks put in the epoch before the checker's.
+func TestTheSeedWhoseClaimsTheCheckerDatesTooLate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the seed takes up to half a minute")
+	}
+	t.Parallel()
+	if knownbug.Open(t, "U37", `did not begin an unbroken epoch`) {
+		return
+	}
+	h, err := RunSeed(t.Context(), 8301444)
+	needNoViolation(t, h, err)
+}
+
+// Every honest peer is stale, with no fault that excuses it.
+func TestTheSeedThatLeavesAllStaleForNoKnownReason(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the seed takes up to half a minute")
+	}
+	t.Parallel()
+	if knownbug.Open(t, "U45", `stale or silent`) {
+		return
+	}
+	h, err := RunSeed(t.Context(), 88)
+	needNoViolation(t, h, err)
+}
