@@ -25,6 +25,6 @@ After all members are restored they are stale for a window. The node's unit no l
 
 **What is left.** P5: if all keepers are rebooted from snapshots, every byte is as after a power cut in a network that never had the report. The only safe answer would be a week of stale tallies after each power cut.
 H16: a new version mixes the committees, and those that lacked the past get it from their new mates. Having holders keep their own reports on the shelves would save those, but the partners' sums would then never agree; that was not tried.
-A network of version 1 whose members are all wiped at once also takes itself for new. At first so did one that still kept that version (J24, found by a model that attacked the fix; `ambush.TestMembersThatAreAllWipedUnderVersionTwoAreNoNewNetwork`).
+A network of version 1 whose members all lose their marks with their data also takes itself for new. At first so did one that had its marks, or was under version 2 (J24, found by a model that attacked the fix; `ambush.TestMembersThatAreAllWipedAreNoNewNetwork`).
 
 **Tests.** `ambush.TestBackupsFromBeforeAVersionSignNoLowCountUnderIt` and `TestAHomeThatAllComesBackFromSnapshotsSignsNoLowCount`; those in `core/window/whole_test.go`; `mark.TestTheWindowsFilesAreMarkedToo` and `TestASnapshotIsNoticedUnlessTheMachineWasRebooted`; `health.TestAWaitNamesWhomItIsFor`.

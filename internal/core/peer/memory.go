@@ -93,7 +93,7 @@ func (p *Peer) noteCaughtUp(t *term) {
 // noteFounding tells the window if it is empty because nothing came before this start. Newcomers that never meet the old members cannot know that.
 func (p *Peer) noteFounding(r *roster.Roster) {
 	switch {
-	case !p.current || p.memory.late || p.memory.restored.Epoch != 0:
+	case !p.current || p.memory.late || p.cfg.Wiped || p.memory.restored.Epoch != 0:
 	case p.cfg.FirstStart && r.Records == [32]byte{} && int(r.NextID) == r.Len(): // It has only been reseeded.
 		p.window.MarkWhole()
 	case r.Version == 1:

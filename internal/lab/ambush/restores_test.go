@@ -53,10 +53,23 @@ func TestFoundersThatStartAfterTwoReseedsNeedNotWaitForTheLast(t *testing.T) {
 	}
 }
 
-func TestMembersThatAreAllWipedUnderVersionTwoAreNoNewNetwork(t *testing.T) {
+func TestMembersThatAreAllWipedAreNoNewNetwork(t *testing.T) {
+	t.Run("version 2", func(t *testing.T) {
+		wipeEveryMember(t, func(w *world) { w.change(w.Next(3, func(*roster.Draft) {})) })
+	})
+	t.Run("their marks stay", func(t *testing.T) {
+		wipeEveryMember(t, func(w *world) {
+			for _, p := range w.peers {
+				p.markShowsWipe = true
+			}
+		})
+	})
+}
+
+func wipeEveryMember(t *testing.T, first func(*world)) {
 	w := newTown(t, 5, 20*time.Second, func(s *roster.Sizes) { s.Window.Seconds = 3600 })
 	all, item := w.Roster.IDs(), w.claimAt(0)
-	w.change(w.Next(3, func(*roster.Draft) {}))
+	first(w)
 	w.runInto(4, time.Second)
 	w.save(item, 0, 1, 2)
 	w.kill(all...)

@@ -64,6 +64,7 @@ type node struct {
 	booted         bool // it is on a new machine, and cannot tell whether it has run before
 	restored       bool // its mark shows that its log is an old copy
 	rebooted       bool // its memo is gone
+	markShowsWipe  bool
 
 	started   time.Duration
 	ahead     time.Duration // how far its wall clock is from the truth
@@ -115,7 +116,7 @@ func (w *world) launch(p *node) {
 	cfg := peer.Config{
 		Genesis: w.Genesis, Network: sig.NewNetworkWith(w.Genesis.ID(), &p.signatures), Layout: w.layoutOf,
 		Rosters: p.rosters, Past: p.past, Keys: []*sig.PrivateKey{p.key}, Log: p.log,
-		Restored: p.restored, Rebooted: p.rebooted, TrustDisk: w.trustDisks, Intact: !p.restored && !p.booted,
+		Restored: p.restored, Rebooted: p.rebooted, Wiped: p.markShowsWipe, TrustDisk: w.trustDisks, Intact: !p.restored && !p.booted,
 		FirstStart: p.starts == 1 && !p.booted, Seed: [32]byte{byte(p.id), p.starts, p.backup},
 	}
 	if w.summed != nil {

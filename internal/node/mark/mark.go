@@ -29,10 +29,12 @@ type Finding int
 
 // The findings.
 const (
-	// Unknown is for a log without a mark, an empty log, and one that agrees with a mark which may have lagged.
+	// Unknown is for a log without a mark, one that has always been empty, and one that agrees with a mark which may have lagged.
 	Unknown Finding = iota
 	// Restored says that the log is older than the last run left it, or is a copy that may be.
 	Restored
+	// Wiped says that there was a log, and is none.
+	Wiped
 	// Moved says that the folder is a copy, and its log has all that the last run left.
 	Moved
 	// Rebooted says that the memo is gone, so the whole disk may be a snapshot.
@@ -81,8 +83,11 @@ func lengthAfter(present uint64, lengths map[uint64]int64) (sum int64) {
 func Check(dir string, lengths map[uint64]int64) Finding {
 	c, ok := read(dir)
 	var stat unix.Stat_t
-	if !ok || unix.Stat(filepath.Join(dir, FileName), &stat) != nil || len(lengths) == 0 { // The peer can see for itself that its log is empty.
+	if !ok || unix.Stat(filepath.Join(dir, FileName), &stat) != nil || len(lengths)+len(c.Lengths) == 0 {
 		return Unknown
+	}
+	if len(lengths) == 0 {
+		return Wiped
 	}
 	// A copy can keep a file's time of writing, but not its time of change.
 	copied := stat.Ino != c.Inode || stat.Ctim != stat.Mtim || time.Unix(stat.Ctim.Unix()).After(c.ChangedBy)

@@ -31,7 +31,7 @@ func TestWhatTheMarkNotices(t *testing.T) {
 		{"old files copied in place", "cp -p backup/mark node/mark", old, mark.Restored},
 		{"an operator's word", "touch -t 200001010000 node/mark", last, mark.Restored},
 		{"a copy of all", "cp -pR node copy && rm -r node && mv copy node", last, mark.Moved},
-		{"an empty log", "true", nil, mark.Unknown},
+		{"an empty log", "true", nil, mark.Wiped},
 		{"no mark", "rm node/mark", last, mark.Unknown},
 		{"a torn mark", "echo '{\"mark' > node/mark", last, mark.Unknown},
 	} {
