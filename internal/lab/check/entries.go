@@ -27,6 +27,7 @@ func (r *run) checkEntries(res *Result) {
 			res.judge(Count, v.count)
 		}
 	}
+	r.checkLate(res, shown)
 	if len(r.feed.lists) == 0 {
 		return // Nobody looked, so nothing was seen to stay off the lists.
 	}
