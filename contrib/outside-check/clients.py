@@ -129,6 +129,7 @@ class Clients:
         dice, copy, cursor = self.dice(f"watch {node}"), {}, ""
         while self.watching:
             answer = self.net.call(node, "list", "/v1/popular")
+            answer.late = [i for i in answer.body.get("items", []) if i.get("late_by")]
             answer.entries = entries(answer.body.pop("items", []))
             assert not answer.body.get("next"), "the workload is meant to keep the list to one page"
             if node % 5 == 0 and answer.code == 200:
@@ -197,4 +198,4 @@ def shared(pair):
 
 
 def entries(items):
-    return {shared((i["scheme"], i["fingerprint"])): shared((i.get("count", 0), i.get("counted_in"))) for i in items}
+    return {shared((i["scheme"], i["fingerprint"])): shared((i.get("count", 0), i.get("counted_in", 0) + i.get("late_by", 0))) for i in items}

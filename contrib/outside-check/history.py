@@ -63,7 +63,7 @@ class History:
 
     @cached_property
     def shown(self):
-        """For each item, count and epoch counted in: when each node first showed it."""
+        """For each item, count and epoch from which it lives: when each node first showed it."""
         shown = collections.defaultdict(dict)
         for node, answers in self.lists.items():
             before = {}
@@ -73,9 +73,16 @@ class History:
                 before = answer.entries
         for answer in self.answers["lookup"]:
             if answer.body.get("status") == "popular":
-                firsts = shown[answer.item, answer.body["count"], answer.body["counted_in"]]
+                firsts = shown[answer.item, answer.body["count"], answer.body["counted_in"] + answer.body.get("late_by", 0)]
                 firsts[answer.node] = min(answer.got, firsts.get(answer.node, answer.got))
         return shown
+
+    @cached_property
+    def late(self) -> dict[tuple[tuple[str, str], int, int], int]:
+        """For each of those that says it is late, the epoch in which its reports counted together."""
+        given = [((i["scheme"], i["fingerprint"]), i) for a in self.answers["list"] for i in a.late]
+        given += [(a.item, a.body) for a in self.answers["lookup"] if a.body.get("status") == "popular" and a.body.get("late_by")]
+        return {(item, i["count"], i["counted_in"] + i["late_by"]): i["counted_in"] for item, i in given}
 
     @cached_property
     def receipts(self):

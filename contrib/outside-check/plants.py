@@ -49,6 +49,13 @@ def keep_an_old_entry(h):
     a.entries["stamp", "00"] = 9, a.body["epoch"] - 4
 
 
+def replay_a_listing(h: History) -> None:
+    item, count, epoch = min((entry for entry, firsts in h.shown.items() if len(firsts) == len(h.all)), key=lambda entry: entry[2])
+    a = next(calm(h, "lookup"))
+    a.item = item
+    a.body.update(status="popular", count=count, counted_in=epoch, late_by=a.body["epoch"] - epoch)
+
+
 def saved_report(h):
     """A look at a report that had long been saved, by a node that was left alone."""
     for a in filter(current, h.answers["report"]):
@@ -86,6 +93,7 @@ PLANTS = {
     "count": lambda h: at_a_tenth(h, lambda holders: int(0.7 * holders)),
     "not_listed": list_a_rare_item,
     "expires": keep_an_old_entry,
+    "late": replay_a_listing,
     "kept": forget_an_entry,
     "complete": forget_an_entry,
     "receipts": drop_a_signer,

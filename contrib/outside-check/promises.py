@@ -5,8 +5,9 @@ import bisect
 import hashlib
 import itertools
 import math
+from typing import Iterator
 
-from history import SETTLE_S, current, grouped
+from history import SETTLE_S, History, current, grouped
 from network import EPOCH_S
 
 CHECKS = {}
@@ -53,7 +54,7 @@ def count(h):
 def not_listed(h):
     """No node ever shows a count under the threshold, or over the number of holders."""
     for (item, number, epoch), firsts in h.shown.items():
-        holders = len(h.may_hold(item, epoch, min(firsts.values())))
+        holders = len(h.may_hold(item, h.late.get((item, number, epoch), epoch), min(firsts.values())))
         yield unless(h.record.threshold <= number <= holders, f"{name(item)}: {number} in epoch {epoch}, of {holders}")
 
 
@@ -63,6 +64,17 @@ def expires(h):
     for a in filter(current, h.answers["list"]):
         oldest = min((epoch for _, epoch in a.entries.values()), default=math.inf)
         yield unless(a.body["epoch"] <= oldest + 3, f"node {a.node} showed an entry of epoch {oldest} {h.when(a.got)}")
+
+
+@promise
+def late(h: History) -> Iterator[str | None]:
+    """An entry lives from a later epoch only if that has come, its own had closed, and most nodes have not shown its count."""
+    for (item, number, epoch), firsts in h.shown.items():
+        held = h.late.get((item, number, epoch))
+        repeated = (i == item and n >= number and e >= held and 2 * sum(at < h.end_of(epoch - 2) for at in times.values()) > len(h.all)
+                    for (i, n, e), times in h.shown.items())
+        yield unless(held is None or held + 2 < epoch <= h.epoch(min(firsts.values())) and not any(repeated),
+                     f"{name(item)}: {number} in epoch {held}, to live from {epoch}")
 
 
 def lacking(h, node, debts):

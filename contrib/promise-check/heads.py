@@ -63,7 +63,7 @@ def follow(c: Clients) -> None:
         if a.code == 200:
             update = a.body.pop("update")
             name = digest(a.body["roster_version"], update["epoch"], base64.b64decode(update["proposal"]))
-            net.record.updates[name].append((item, 1, a.body["counted_in"]))
+            net.record.updates[name].append((item, 1, a.body["counted_in"] + a.body.get("late_by", 0)))
 
     def on_view(a: Row) -> None:
         if a.code == 200 and "head" in a.body and a.body["head"]["digest"] not in sought:

@@ -44,9 +44,9 @@ def stays(h: History) -> Cases:
 @rule
 def sources(h: History) -> Cases:
     """trust-4. Nothing is listed on the stamps of too few sources."""
-    for (scheme, item, _, epoch), at in h.entries.items():
+    for (scheme, item, count, epoch), at in h.entries.items():
         if scheme == "stamp" and epoch >= h.record.distrusts_from:
-            stamped = {d.source for d in h.deliveries.get(item, ()) if d.asked <= at and d.first <= epoch <= d.last + 1}
+            stamped = {d.source for d in h.deliveries.get(item, ()) if d.asked <= at and d.first <= h.held_in(scheme, item, count, epoch) <= d.last + 1}
             yield both(len(stamped) >= SOURCES_NEEDED, lambda: f"{item[:12]} was listed {h.when(at)} on stamps of the sources {stamped}")
 
 

@@ -9,12 +9,13 @@ from types import SimpleNamespace as Row
 from clients import Clients, spawn
 from network import EPOCH_S, Network
 from plants import calm, plant
-from rules import RULES, SETTLE_S, Cases, History, both, count_up, current, rule
+from rules import RULES, SETTLE_S, Cases, History, both, count_up, current, cut_off, repeats, rule
 from scenes import admit, medley, scene, third, third_of_each, without
 from wall import time
 
 WINDOW_S = 9 * EPOCH_S
 PASSED_ON_S = 3 * EPOCH_S
+RENEWS_S = SETTLE_S / 2
 
 
 async def slow_campaigns(net: Network, c: Clients, relays: list[int]) -> None:
@@ -104,30 +105,33 @@ def ends(h: History) -> Cases:
             yield both(gone.isdisjoint(a.body["holders"]), lambda: f"node {a.node}'s tally of {a.item[:12]} in epoch {a.about} still has some of {sorted(gone)}")
 
 
-def was_current(h: History, node: int, since: float, until: float) -> bool:
-    return any(since <= a.asked and a.got <= until and current(a) for a in h.views[node])
-
-
-def had_its_chance(h: History, node: int, item: str, dated: int, by: float) -> bool:
-    """Was a report saved, or its relay long at work, before its epochs closed; and did that relay see a jury at work in the last of them, on this disk?"""
+def had_a_receipt(h: History, node: int, item: str, dated: int) -> bool:
+    """Was a report saved, or its relay long at work, before its epochs closed?"""
     closed = h.end_of(dated + 2)
     receipt = h.saved[item].get((node, dated))
-    saved = receipt and receipt.at <= closed or node not in h.out(closed - SETTLE_S, closed) and not h.excused(closed - SETTLE_S, closed)
-    return bool(saved) and was_current(h, node, closed - EPOCH_S / 2, closed) and node not in h.lost(h.end_of(dated - 1), by)
+    return bool(receipt and receipt.at <= closed) or node not in h.out(closed - SETTLE_S, closed) and not h.excused(closed - SETTLE_S, closed)
+
+
+@cache
+def renewing_in(h: History, node: int, since: float) -> set[int]:
+    """The epochs in which a relay may renew what joined its arrears at some time. It does so as soon as it runs and hears most of its neighbours."""
+    until = since + RENEWS_S
+    faults = [o for o in h.outages if o.began <= until and since < o.ended and (node in o.nodes or h.excused(since, until))]
+    stopped = any(node in o.nodes and o.kind in ("kill", "pause") and o.done <= since and until <= o.undoing for o in faults)
+    unable = stopped or cut_off(h, Row(node=node, asked=since, got=until), 5)
+    epochs = set() if unable else set(range(h.epoch(since), h.epoch(until) + 1))
+    return epochs.union(*(renewing_in(h, node, o.ended) for o in faults if o.ended < h.record.end))
 
 
 @cache
 def fresh_in(h: History, node: int, item: str, first: int, dated: int) -> set[int]:
-    """The epochs in which a report, first dated in one, is fresh or may have been renewed. A relay looks as its epochs close, and on coming back with them in its log."""
-    closed, epochs = h.end_of(dated + 2), {dated, dated + 1}
-    stops = [o for o in h.outages if node in o.nodes and o.ended > closed and o.kind in ("kill", "pause")]
-    looks = [o.ended for o in stops if node in h.lost(o.began, o.ended) or not was_current(h, node, h.end_of(dated + 4) + 1, o.began)]
-    if not any(o.began + 1 < closed for o in stops):
-        looks.append(closed + 0.001)
-    for at in (at for at in looks if at < h.record.end and not had_its_chance(h, node, item, dated, at)):
-        for renewed in range(h.epoch(at), min(h.epoch(at + SETTLE_S / 2), first + h.window - 1) + 1):
-            epochs |= fresh_in(h, node, item, first, renewed)
-    return epochs
+    """The epochs in which a report, first dated in one, is fresh or may have been renewed. An old disk may lack its receipt."""
+    closed = h.end_of(dated + 2) + 0.001
+    unsaved = [max(closed, loss.at) for loss in h.record.losses if loss.node == node and loss.at >= h.end_of(dated - 1)]
+    if not had_a_receipt(h, node, item, dated):
+        unsaved.append(closed)
+    renewals = {e for at in unsaved if at < h.record.end for e in renewing_in(h, node, at) if e < first + h.window}
+    return {dated, dated + 1}.union(*(fresh_in(h, node, item, first, e) for e in renewals))
 
 
 @cache
@@ -136,12 +140,19 @@ def listable_in(h: History, item: str) -> set[int]:
     return {e for d in h.deliveries[item] for dated in range(d.first, min(d.last, last) + 1) for e in fresh_in(h, d.node, item, dated, dated)}
 
 
+def pays_a_debt(h: History, item: str, count: float, epoch: int) -> bool:
+    """Did an epoch in which the item was fresh close with no jury at work, and has the list not had this count since?"""
+    return any(fresh < epoch and h.excused(h.end_of(fresh + 1), h.end_of(fresh + 2)) and not repeats(h, item, count, fresh - 1, epoch)
+               for fresh in listable_in(h, item))
+
+
 @rule
 def lapses(h: History) -> Cases:
-    """window-5, window-10. Each entry is counted in the epoch of a delivery, or of a renewal that a fault called for, or in the next."""
-    for scheme, item, _, epoch in h.entries:
+    """window-5, window-10. Each entry is counted in the epoch of a delivery, or of a renewal that a fault called for, or in the next; or else it pays a debt."""
+    for scheme, item, count, epoch in h.entries:
         if h.window > 1 and scheme == h.record.scheme and not h.claimers(item):
-            yield both(epoch in listable_in(h, item), lambda: f"{item[:12]} was listed in epoch {epoch} with no new copy, and none that was late")
+            yield both(epoch in listable_in(h, item) or pays_a_debt(h, item, count, epoch), lambda: (
+                f"{item[:12]} was listed in epoch {epoch} with no new copy, and none that was late"))
 
 
 def late_duties(h: History) -> list[tuple[str, float, int]]:
