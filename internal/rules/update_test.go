@@ -74,6 +74,9 @@ func TestSpareBitsAreNoVotes(t *testing.T) {
 
 func TestTheFormOfAProposal(t *testing.T) {
 	one := rules.Entry{Item: item, Count: 4, CountedIn: 5}
+	late := func(by uint64) []rules.Entry {
+		return []rules.Entry{{Item: item, Count: 4, CountedIn: 5 + by, LateBy: by}}
+	}
 	for _, tc := range []struct {
 		epoch   uint64
 		entries []rules.Entry
@@ -84,6 +87,8 @@ func TestTheFormOfAProposal(t *testing.T) {
 		{5, slices.Repeat([]rules.Entry{one}, rules.MaxEntries+1), false},
 		{4, []rules.Entry{one}, false},
 		{5 + rules.Window, []rules.Entry{one}, true},
+		{6 + rules.Window, late(1 + rules.Window), true},
+		{5 + rules.MaxLate, late(rules.MaxLate), true},
 		{6 + rules.MaxLate, []rules.Entry{one}, false},
 		{5, []rules.Entry{{Item: item, Count: 0, CountedIn: 5}}, false},
 		{1, []rules.Entry{{Item: item, Count: 4, CountedIn: 0}}, false},

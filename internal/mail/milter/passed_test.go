@@ -39,6 +39,7 @@ func TestOnlyAMessageThatHasPassedKeepsItsHeader(t *testing.T) {
 		"altered":                {"192.0.2.7", "A1", "X-Tallyfold: known\r\n" + empty, "remove 1\n" + judged},
 		"never queued here":      {"127.0.0.1", "B2", ours + empty, "remove 1\n" + judged},
 		"another author's":       {"sendmail", "B2", ours + queued + "From: eve@a.example\r\n\r\n", "remove 1\naccept"},
+		"the same, by SMTP":      {"127.0.0.1", "B2", ours + queued + "From: eve@a.example\r\n\r\n", "remove 1\naccept"},
 		"beside a forged one":    {"192.0.2.7", "A1", "X-Tallyfold: known\r\n" + ours + empty, "remove 2\nremove 1\n" + judged},
 	} {
 		address := serve(t, configFor(finding(client.NotPopular, "claim")))
