@@ -50,6 +50,17 @@ func TestOnlyAMessageThatHasPassedKeepsItsHeader(t *testing.T) {
 	}
 }
 
+func TestAnotherAuthorShedsNoMarkAndBorrowsNoFavour(t *testing.T) {
+	for status, kept := range map[string]bool{client.Popular: true, client.Spam: true, client.Allowed: false, client.Cleared: false} {
+		address := serve(t, configFor(finding(status, "claim")))
+		arrival{client: "192.0.2.7", queueID: "A1", message: plain}.at(t, address)
+		rewritten := received("mx (Postfix) with ESMTP id A1") + "From: eve@a.example\r\n\r\n"
+		if got := (arrival{client: "127.0.0.1", queueID: "B2", message: rewritten}).at(t, address); strings.Contains(got, status) != kept {
+			t.Errorf("%s: did %q", status, got)
+		}
+	}
+}
+
 func TestAcceptedMailIsNotJudgedByAMilterThatHasJustStarted(t *testing.T) {
 	queued, backup := received("mx (Postfix) with ESMTPS id A1"), received("mx2 (Postfix) with ESMTP id A1")
 	from := func(client, field string) string { return strings.Replace(field, "192.0.2.7", client, 1) }

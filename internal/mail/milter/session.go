@@ -11,6 +11,7 @@ import (
 
 	protocol "github.com/d--j/go-milter"
 
+	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/known"
 	"tallyfold.org/tallyfold/internal/mail/scan"
 )
@@ -183,11 +184,17 @@ func placeOf(m protocol.Modifier) place {
 // passOn gives a message that is not to be judged the header that it had at its earlier place, if it had one.
 func (s *session) passOn(log *slog.Logger, m protocol.Modifier, earlier place) error {
 	first, remembered := s.site.passages.Get(earlier)
+	sameAuthor := first.author == maphash.String(authorSeed, s.author)
+	status, _, _ := strings.Cut(first.result, ";")
+	// A local user can speak SMTP too. But Postfix may rewrite From on a later pass, and that must shed no mark.
+	if remembered && !sameAuthor && net.ParseIP(s.client).IsLoopback() && !(client.Finding{Status: status}).Marked() {
+		return s.removeHeaders(m)
+	}
 	if !remembered { // The host may be one that uses the scan port.
 		first.result, remembered = s.config.Scanner.Answered(earlier.queueID)
 	}
 	switch {
-	case remembered && (!s.local || first.author == maphash.String(authorSeed, s.author)):
+	case remembered && (!s.local || sameAuthor):
 		if earlier.server == placeOf(m).server { // It has got past a content filter.
 			s.confirm(log, first.result)
 		}
