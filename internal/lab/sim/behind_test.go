@@ -80,7 +80,7 @@ func (hs *hardship) needStaleJustWhileBehind(t *testing.T, h *history.History) {
 	if stale > 0.05*inTime || current > 0.05*behind {
 		t.Error("that is over a twentieth")
 	}
-	needCases(t, "answers while counts were in time", int(inTime), len(h.Lists)/10)
+	needCases(t, "answers while counts were in time", int(inTime), len(h.Lists)/3)
 }
 
 // Five relays of eleven share more campaigns than their one core can list.
