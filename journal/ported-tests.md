@@ -109,20 +109,28 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | the prover's transcript `full-jury` | recounts wait while listings are late and mail is held back, and go afterwards | `TestRecountsGiveWayInAnOverloadButNeverStop`. Up to a third may now go meanwhile, and some must; the rest must go within 3 s | read: yes, for the new rule, and it adds a pace under the planned mail. It asks for half of the backlog in those 3 s, and not for all the rest |
 | the lab's checker, across a roster change | 95% of the members list an item | A leaver stops counting from its own first answer of the epoch that drops it, at most 2 s early. Seed 8110249 of the soak had failed for leavers with fast clocks | read: weaker only by those 2 s, which sound clocks are allowed. New cases show that one who leaves sooner, or stays, is not excused |
 | `gossip.TestALiarThatServesSomeUpdatesDelaysOnlyOne` | a liar that keeps some updates back delays at most the first | `…DelaysNone`: the same scene, and the first may not wait either | read: yes, and stricter |
-| `window.TestAClaimThatIsMadeAnewTakesTheOldOnesPlace` | a holder counts once across a late change of key | It demanded a count of 0 until the holder had signed again, which is the loss O8. It now demands 1 throughout | not yet read |
-| a case of `rules.TestWhatCountsOverAWindow` | a stamp dated after its holder left does not count | That too is O8, so it now counts. `TestAnOverdueReportIsNotFiled…` sees that it gets no receipt | not yet read |
-| `remember.TestSilentLiarsKeepUnlistedMailStaleOnlyBriefly`, `TestLiarsKeepUnlistedMailStaleOnlyBriefly`, and `TestMailIsNotClearedWhileALongFetchMayYetBringItsListing/only_one_has_given_it` | mail is answered within 30 s though over a third are unheard | As named, with the same limits. The members that answer now say that they are whole, as real ones that were never away do. Without that, the answer is N17. The second also wants the lookup's doubt to end | not yet read |
-| `service.TestNobodyIsAdmittedWhileARecordIsMissing` | after `resume`, the authority admits again | It demanded that an invitation which the lost version may have spent be taken, which is O13. It now demands that refusal, and that a new one be taken | not yet read |
-| the liars of both `hidden_lock_test.go`, and of `service.meeting.hurried` | a lying authority stops no version | Their ballots now name the epoch, and their proposals the draft, or they would be ignored. Nothing else has changed | not yet read |
-| `rules.TestAProofIsHeardWithinTheWindow`, a case in `update_test.go`, and the prover's transcript `unheard` | no proof or entry is over two epochs old | That is the loss L130 a2. The bound is now `MaxLate`, and `TestLiarsCannotListALapsedItemAgain` guards against replays | not yet read |
-| `pleas.TestOthersPleasAreKeptUntilTheyHaveNoVoice` | a former member's plea and a damaged file are deleted | `TestOthersPleasCountUntilTheyHaveNoVoiceAndAreKeptForTheirReturn`. Deleting that plea was bug B3. It must now stay, not count, and be handed back; the damaged file must still go | not yet read |
-| `inquiry`: the transcript `tally`, and `TestATallyThatAnswersCannotCarrySaysSo` | how a count follows from the answers | As named, with the same results. The fallbacks now answer too, as real ones do | not yet read |
-| `milter.TestOnlyAMessageThatHasPassedKeepsItsHeader` | nobody borrows another message's header | A filter's mail now has Postfix's `Received` line, by which [a later pass](bugs/accepted-mail-was-judged-again.md) is known. Another author's header is tried by `sendmail`, and no longer by SMTP from loopback, where it would now pass with such a line | not yet read |
-| `mail.TestAContentFilterLeavesTheFirstHeader`, `scan.TestSlownessIsBounded` | as named | The way back that has no milters takes the guide's new option. The second waits, after its checks, for its kept message to expire | not yet read |
-| `e2e/mail` | the mail programs | They have the trust and the window of `init`. Those that need a listing to lapse still have no window, and two of them now run with both. The corpus keeps its liars' power | not yet read |
-| the end of `upgrade.TestARunningNetworkIsUpgradedNodeByNode`, from 958722a | votes from before the upgrade are carried in version 2 | That version now ends the unsafe trust, which the test also demands. The votes must be carried in version 3 | not yet read |
-| the lab's relay (`lab/play/mail.go`), and so every run that overloads a network | the promises under and after an overload | No limit, trace or seed has changed. But after the new 429 of a full node, and no other, the relay waits for `Retry-After`, tries deferred mail oldest first, and still gives new mail its first try. It used to post 500 letters every 0.3 s, in no order, with new mail behind them. **With that relay `TestPromiseOneReturnsAfterTenTimesTheCapacity` and `TestSlowCoresGoOnListingAtFiveTimesTheirCapacity` fail** (498 listings of 1,228). They had passed because nodes confirmed the surge, and lost it. See [the entry](one-queue-for-confirmed-mail.md) | not yet read |
-| `ambush.TestClaimsThatHaveExpiredUnsignedAreDroppedAndCountInNoLaterEpoch` | unsigned claims are dropped after eight epochs, and never misdated | `…AreKeptAnd…`. Dropping them is the loss W2. It now wants every one kept; the rest is the same | not yet read |
-| `ambush.TestAHomeThatAllComesBackFromSnapshotsSignsNoLowCount` (P5) | as named | Its mark is off. Its members start as rebooted, which is what a real node finds. What is left of P5 has a marked test in `core/window` | not yet read |
-| `rules.TestAProofIsHeardWithinTheWindow`, a case in `update_test.go`, and the prover's transcript `unheard` | no proof or entry is over two epochs old | That is the loss L130 a2. The bound is now `MaxLate`, and `TestLiarsCannotListALapsedItemAgain` guards against replays | not yet read |
-| `sim.TestAFullMachineStaysCurrent` | under a twentieth of the answers are stale on a machine with far too few cores | Counts there are near or past their deadline, which is L130 c. The scene and the limit are the same, but answers are left out from when a confirmed campaign is nearly overdue until 9 s after its count is listed. In all, 27% were stale | not yet read |
+| `window.TestAClaimThatIsMadeAnewTakesTheOldOnesPlace` | a holder counts once across a late change of key | It demanded a count of 0 until the holder had signed again, which is the loss O8. It now demands 1 throughout | read: yes. Until the holder signs again it looks only at the one member that has the claim |
+| a case of `rules.TestWhatCountsOverAWindow` | a stamp dated after its holder left does not count | That too is O8, so it now counts. `TestAnOverdueReportIsNotFiled…` sees that it gets no receipt | read: yes; the old case demanded the loss |
+| `remember.TestSilentLiarsKeepUnlistedMailStaleOnlyBriefly`, `TestLiarsKeepUnlistedMailStaleOnlyBriefly`, and `TestMailIsNotClearedWhileALongFetchMayYetBringItsListing/only_one_has_given_it` | mail is answered within 30 s though over a third are unheard | As named, with the same limits. The members that answer now say that they are whole, as real ones that were never away do. Without that, the answer is N17. The second also wants the lookup's doubt to end | read: the old scenes demanded the answer that is wrong in N17. The new ones are easier, with the same limits: where those who answer were away too, nothing bounds the wait |
+| `service.TestNobodyIsAdmittedWhileARecordIsMissing` | after `resume`, the authority admits again | It demanded that an invitation which the lost version may have spent be taken, which is O13. It now demands that refusal, and that a new one be taken | read: yes, and stricter |
+| the liars of both `hidden_lock_test.go`, and of `service.meeting.hurried` | a lying authority stops no version | Their ballots now name the epoch, and their proposals the draft, or they would be ignored. Nothing else has changed | read: yes |
+| `rules.TestAProofIsHeardWithinTheWindow`, a case in `update_test.go`, and the prover's transcript `unheard` | no proof or entry is over two epochs old | That is the loss L130 a2. The bound is now `MaxLate`, and `TestLiarsCannotListALapsedItemAgain` guards against replays | read: yes. No case had a late entry in a proposal, or the last epoch for one; two now do |
+| `pleas.TestOthersPleasAreKeptUntilTheyHaveNoVoice` | a former member's plea and a damaged file are deleted | `TestOthersPleasCountUntilTheyHaveNoVoiceAndAreKeptForTheirReturn`. Deleting that plea was bug B3. It must now stay, not count, and be handed back; the damaged file must still go | read: yes, and stricter |
+| `inquiry`: the transcript `tally`, and `TestATallyThatAnswersCannotCarrySaysSo` | how a count follows from the answers | As named, with the same results. The fallbacks now answer too, as real ones do | read: yes, and it adds a fallback with one answer too few |
+| `milter.TestOnlyAMessageThatHasPassedKeepsItsHeader` | nobody borrows another message's header | A filter's mail now has Postfix's `Received` line, by which [a later pass](bugs/accepted-mail-was-judged-again.md) is known. Another author's header is tried by `sendmail`, and no longer by SMTP from loopback, where it would now pass with such a line | read: weaker, and the old case was right. Put back, it failed, and [the milter is mended](bugs/a-local-user-borrowed-a-header-by-smtp.md). Still weaker for a queue id that the milter does not remember |
+| `mail.TestAContentFilterLeavesTheFirstHeader`, `scan.TestSlownessIsBounded` | as named | The way back that has no milters takes the guide's new option. The second waits, after its checks, for its kept message to expire | read: the second, yes. The first is weaker: nothing now tries a way back with `no_milters` alone |
+| `e2e/mail` | the mail programs | They have the trust and the window of `init`. Those that need a listing to lapse still have no window, and two of them now run with both. The corpus keeps its liars' power | read: yes, and nearer to real use |
+| the end of `upgrade.TestARunningNetworkIsUpgradedNodeByNode`, from 958722a | votes from before the upgrade are carried in version 2 | That version now ends the unsafe trust, which the test also demands. The votes must be carried in version 3 | read: yes, and it adds 32c8f12 and the way back |
+| the lab's relay (`lab/play/mail.go`), and so every run that overloads a network | the promises under and after an overload | No limit, trace or seed has changed. But after the new 429 of a full node, and no other, the relay waits for `Retry-After`, tries deferred mail oldest first, and still gives new mail its first try. It used to post 500 letters every 0.3 s, in no order, with new mail behind them. **With that relay `TestPromiseOneReturnsAfterTenTimesTheCapacity` and `TestSlowCoresGoOnListingAtFiveTimesTheirCapacity` fail** (498 listings of 1,228). They had passed because nodes confirmed the surge, and lost it. See [the entry](one-queue-for-confirmed-mail.md) | read: **weaker: a regression, L132.** The old relay ignored `Retry-After`, but that is not why it fails. We tried one that heeds it and has one queue, by leaving `next` unchanged in `post`. It gets 501 listings of 1,228, and 114 of the 155 items that fall due after the relief are unlisted; all 24 honest peers lack the first, and none is stale. After ten times the capacity a listing takes 37 s. Putting refused mail first changes little. Only a relay that tries deferred mail apart passes, and it was tuned together with the node |
+| `ambush.TestClaimsThatHaveExpiredUnsignedAreDroppedAndCountInNoLaterEpoch` | unsigned claims are dropped after eight epochs, and never misdated | `…AreKeptAnd…`. Dropping them is the loss W2. It now wants every one kept; the rest is the same | read: yes |
+| `ambush.TestAHomeThatAllComesBackFromSnapshotsSignsNoLowCount` (P5) | as named | Its mark is off. Its members start as rebooted, which is what a real node finds. What is left of P5 has a marked test in `core/window` | read: yes; it did not pass before |
+| `sim.TestAFullMachineStaysCurrent` | under a twentieth of the answers are stale on a machine with far too few cores | Counts there are near or past their deadline, which is L130 c. The scene and the limit are the same, but answers are left out from when a confirmed campaign is nearly overdue until 9 s after its count is listed. In all, 27% were stale | read: the old limit was wrong. At 32c8f12, 6,322 of the 6,676 answers were current while 128 or more campaigns were overdue. But one late campaign excuses every answer, and nine tenths could be excused. Now a third must be in time: 5,116 are, and 3,649 were. Its demand to be stale while behind has no case today |
+| the lab's checker, on entries with `late_by` | an entry expires three epochs after it was counted | It adds `late_by` to that | read: weaker, since it took the peer's word. It now wants the epoch closed, the jury's begun, and the count not long shown by most: `TestOnlyWhatIsLateMayExpireLate`. A repeat is excused if over 38% lied or were away |
+| the promise check's `lapses` | nothing is listed again without cause | It took a relay to renew when it restarts, even in a cut, and so failed 33 true entries of `long_faults`. A relay now has the same 5 s from when it runs and hears its neighbours. A saved report may no longer be renewed; a count that no jury could list may come late, once | changed by the second reader, and not read by another. Its planted lie is the same, and is caught |
+| `expires` and the counts, in both outside checks | as the lab's checker | They read `late_by`, and a new rule, `late`, judges it | the same; each `late` catches a planted replay |
+| `link.TestGuestsHaveOnlySoManyPlaces`, and three tests that fill those places | guests are bounded, and keep no peer out | There are two pools, each with the old bound, and the tests fill both | read: yes, though twice as many guests fit |
+| `cli`: `authority.txtar` | a vote for a small jury warns | It is refused | read: yes. `refusals.txtar` still has the warning |
+| `remember`'s helper `onHead`; `service`'s hall; the lab's genesis | as their tests are named | Members have kept their disks; networks name their trust, so that no version is made for that | read: yes; no assertion has changed |
+| `e2e/upgrade`: the golden folders | what was stored opens | Both releases. Log 4 is held to the bytes of log 3, and an unpacked mark passes for the original | read: yes, and stricter |
+| five planted bugs in `hardships.toml`; `fingerprint.TestVectors`; `verify`'s valid receipt | as named | They follow the code. The vectors are the same, and the receipt has its pledge | read: yes. The planted bugs were not run |
+| every other test that has changed since 32c8f12 | as named | They gain cases, or follow new names and signatures | read: yes. None that passed has been marked as a known bug, and no mark has been widened |
