@@ -128,6 +128,7 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | the lab's checker, on entries with `late_by` | an entry expires three epochs after it was counted | It adds `late_by` to that | read: weaker, since it took the peer's word. It now wants the epoch closed, the jury's begun, and the count not long shown by most: `TestOnlyWhatIsLateMayExpireLate`. A repeat is excused if over 38% lied or were away |
 | the promise check's `lapses` | nothing is listed again without cause | It took a relay to renew when it restarts, even in a cut, and so failed 33 true entries of `long_faults`. A relay now has the same 5 s from when it runs and hears its neighbours. A saved report may no longer be renewed; a count that no jury could list may come late, once | changed by the second reader, and not read by another. Its planted lie is the same, and is caught |
 | `expires` and the counts, in both outside checks | as the lab's checker | They read `late_by`, and a new rule, `late`, judges it | the same; each `late` catches a planted replay |
+| the promise check's `takes_mail`, `warns` and `drains` | mail is never refused; a node warns only while it holds mail back | A full node now refuses. That one 429 is allowed, and only in a declared overload and the two epochs after it. The node must warn meanwhile, and have stopped by the end | changed by the second reader, and not read by another. Their planted lies are caught |
 | `link.TestGuestsHaveOnlySoManyPlaces`, and three tests that fill those places | guests are bounded, and keep no peer out | There are two pools, each with the old bound, and the tests fill both | read: yes, though twice as many guests fit |
 | `cli`: `authority.txtar` | a vote for a small jury warns | It is refused | read: yes. `refusals.txtar` still has the warning |
 | `remember`'s helper `onHead`; `service`'s hall; the lab's genesis | as their tests are named | Members have kept their disks; networks name their trust, so that no version is made for that | read: yes; no assertion has changed |

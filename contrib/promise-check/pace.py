@@ -20,17 +20,17 @@ async def watch_status(net: Network, c: Clients) -> None:
 
 @rule
 def warns(h: History) -> Cases:
-    """pace-1. A node warns while it holds mail back, and only then."""
+    """pace-1. A node warns while it holds mail back or refuses it, and only then."""
     for a in (a for a in h.answers["pace"] if a.code == 200):
         warned = any(warning["topic"] == "overload" for warning in a.body.get("warnings", ()))
-        yield both(warned == (a.body["held_back"] > 0), lambda: f"node {a.node} held {a.body['held_back']} back {h.when(a.asked)}; it warned: {warned}")
+        yield both(warned == (a.body["held_back"] > 0 or a.body["refusing"]), lambda: f"node {a.node} held {a.body['held_back']} back {h.when(a.asked)}; it warned: {warned}")
 
 
 @rule
 def drains(h: History) -> Cases:
-    """pace-2. Two epochs after the last mail, no node holds any back."""
+    """pace-2. Two epochs after the last mail, no node holds any back, or says that it refuses."""
     for a in (a for a in h.answers["pace"] if a.code == 200 and a.asked > h.record.end - 1):
-        yield both(a.body["held_back"] == 0, lambda: f"node {a.node} still held {a.body['held_back']} back {h.when(a.asked)}")
+        yield both(a.body["held_back"] == 0 and not a.body["refusing"], lambda: f"node {a.node} still held {a.body['held_back']} back {h.when(a.asked)}")
 
 
 @rule
