@@ -134,4 +134,5 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `remember`'s helper `onHead`; `service`'s hall; the lab's genesis | as their tests are named | Members have kept their disks; networks name their trust, so that no version is made for that | read: yes; no assertion has changed |
 | `e2e/upgrade`: the golden folders | what was stored opens | Both releases. Log 4 is held to the bytes of log 3, and an unpacked mark passes for the original | read: yes, and stricter |
 | five planted bugs in `hardships.toml`; `fingerprint.TestVectors`; `verify`'s valid receipt | as named | They follow the code. The vectors are the same, and the receipt has its pledge | read: yes. The planted bugs were not run |
+| a case of `mark.TestWhatTheMarkNotices` | an empty log beside a mark is of unknown age | It is now a wipe | read: yes, and stricter |
 | every other test that has changed since 32c8f12 | as named | They gain cases, or follow new names and signatures | read: yes. None that passed has been marked as a known bug, and no mark has been widened |
