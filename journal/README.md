@@ -23,6 +23,9 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | The protocol | |
 |---|---|
 | [second-protocol](second-protocol.md) | why the first was replaced, and by what |
+| [one-queue-for-confirmed-mail](one-queue-for-confirmed-mail.md) | a holder keeps mail until it is saved, and refuses what has no room |
+| [late-proofs](late-proofs.md) | a committee proves what is unlisted, however late |
+| [what-protocol-7-costs](what-protocol-7-costs.md) | those two under `siege`, and the checks of long faults |
 | [popular-and-reported](popular-and-reported.md) | why claims are the default, with two statuses; and stamps need several sources |
 | [clearing](clearing.md) | one signed list for each signer, beside the core, to withdraw a wrong listing |
 | [counting-window](counting-window.md) | counting for up to a week, by one rule for keeping reports |
