@@ -13,4 +13,4 @@
 **Tests.** `TestSavedReportsAreListedHoweverLateAJuryWorks`, `TestLiarsCannotListALapsedItemAgain`, `TestPeersThatMissedAListingDoNotRepeatItOrWaitForIt`, `TestALateCountIsNotPassedOffAsAPresentOne` (internal/lab/ambush);
 `TestLiarsDebtsFillNeitherTheMemoryNorAnotherHoldersShare`, `TestADebtOutlivesACrashAtAnyMoment` (internal/core/prover).
 
-**Cost.** Protocol 7, a new record in the log, and `late_by` in lookups. Up to 256 MiB of memory for debts, and 8 bytes for each listing of the last 64 epochs. Members verify junk that is still unlisted after three epochs, while they have room for it, and juries go on listing it within their ration.
+**Cost.** Protocol 7, a new record in the log, and `late_by` in lookups. Up to 256 MiB of memory for debts, and about 32 MiB for lapsed entries at the planned rate. Members verify junk that is still unlisted after three epochs, while they have room for it, and juries go on listing it within their ration.

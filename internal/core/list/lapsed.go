@@ -8,27 +8,39 @@ import (
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
-// LapsedEpochs is for how many epochs with a jury at work those are kept. An outage, however long, takes none.
-const LapsedEpochs = 64
+// They are kept for as long as a proof is valid. But beyond LapsedEpochs, only the latest mostLapsed are.
+const (
+	LapsedEpochs = 64
+	mostLapsed   = 4 << 20
+)
 
 type lapsed struct {
-	epochs []lapsedEpoch // ascending
-	// The entries of the epochs before forgotten have gone. From wholeFrom on, none has been missed.
-	forgotten, wholeFrom uint64
+	blocks []block // ascending
+	most   int
+	// The entries of the epochs before forgotten have gone, and those before fading soon will. From wholeFrom on, none has been missed.
+	forgotten, fading, wholeFrom uint64
 	// followed is the last epoch in which the list lacked nothing, and worked the last of those with a jury at work.
 	followed, worked uint64
 }
 
-type lapsedEpoch struct {
-	epoch uint64
-	notes []uint64 // ascending: 40 bits of an item's hash, and its count
+// A block has the entries of a run of epochs, so that a lookup takes few searches.
+type block struct {
+	first, last uint64
+	notes       []uint64 // ascending
 }
+
+// A note has the top of an item's hash, its epoch less the block's first, and its count.
+const (
+	epochBits, countBits = 6, 21
+	countMask            = 1<<countBits - 1
+	hashMask             = 1<<64 - 1<<(epochBits+countBits)
+)
 
 // KeepLapsed has Covered go by lapsed entries too. What is older than those that it keeps is taken to have been listed.
 func (l *List) KeepLapsed() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.lapsed = &lapsed{}
+	l.lapsed = &lapsed{most: mostLapsed}
 }
 
 // Follow says that the list lacks nothing now, in some epoch, and whether its juries are at work. It must keep what lapses.
@@ -55,8 +67,7 @@ func (l *List) Sure(countedIn uint64) bool {
 	if m == nil || since >= l.oldest {
 		return true
 	}
-	fading := len(m.epochs) - LapsedEpochs*7/8
-	return since >= m.wholeFrom && m.followed+1 >= l.oldest+rules.Retain && (fading < 0 || since > m.epochs[fading].epoch)
+	return since >= max(m.wholeFrom, m.fading) && m.followed+1 >= l.oldest+rules.Retain
 }
 
 // take takes the tables of the epochs before one.
@@ -64,29 +75,35 @@ func (m *lapsed) take(tables []*table, before uint64) {
 	if m == nil {
 		return
 	}
-	had := len(m.epochs)
 	for _, t := range tables {
 		if t.epoch < before {
-			m.epochs = append(m.epochs, lapsedEpoch{t.epoch, t.notes()})
+			m.add(t)
 		}
 	}
-	if len(m.epochs) == had && m.worked+1 >= before+rules.Retain {
-		m.epochs = append(m.epochs, lapsedEpoch{epoch: before - 1})
+	notes := 0
+	for _, b := range slices.Backward(m.blocks) {
+		notes += len(b.notes)
+		if notes > m.most*7/8 {
+			m.fading = max(m.fading, min(b.last+1, rules.Before(before, LapsedEpochs*7/8)))
+		}
+		if notes > m.most && b.last+LapsedEpochs < before || b.last+rules.MaxLate < before {
+			m.forgotten = max(m.forgotten, b.last+1)
+		}
 	}
-	if over := len(m.epochs) - LapsedEpochs; over > 0 {
-		m.forgotten = m.epochs[over-1].epoch + 1
-		m.epochs = slices.Delete(m.epochs, 0, over)
-	}
+	m.blocks = slices.DeleteFunc(m.blocks, func(b block) bool { return b.last < m.forgotten })
 }
 
-func (t *table) notes() []uint64 {
-	notes := make([]uint64, 0, t.used)
+func (m *lapsed) add(t *table) {
+	if n := len(m.blocks); n == 0 || t.epoch-m.blocks[n-1].first >= 1<<epochBits || len(m.blocks[n-1].notes) >= m.most/64 {
+		m.blocks = append(m.blocks, block{first: t.epoch})
+	}
+	b := &m.blocks[len(m.blocks)-1]
+	b.last, b.notes = t.epoch, slices.Grow(b.notes, t.used)
 	for item := range t.items {
 		k := keyOf(item)
-		notes = append(notes, k.hash&^maxCount|uint64(t.find(k).count()))
+		b.notes = append(b.notes, k.hash&hashMask|(t.epoch-b.first)<<countBits|uint64(min(t.find(k).count(), countMask)))
 	}
-	slices.Sort(notes)
-	return notes
+	slices.Sort(b.notes)
 }
 
 // coveredEarlier is covered for the entries that have lapsed.
@@ -97,12 +114,15 @@ func (l *List) coveredEarlier(k key, countedIn, since uint64) (count int) {
 	if since < l.lapsed.forgotten {
 		return maxCount
 	}
-	for _, past := range slices.Backward(l.lapsed.epochs) {
-		if past.epoch < since {
+	for _, b := range slices.Backward(l.lapsed.blocks) {
+		if b.last < since {
 			break
 		}
-		if i, _ := slices.BinarySearch(past.notes, k.hash&^maxCount); i < len(past.notes) && past.notes[i]^k.hash <= maxCount {
-			count = max(count, l.worth(Entry{Item: k.item, Count: int(past.notes[i] & maxCount), CountedIn: past.epoch}, countedIn))
+		for i, _ := slices.BinarySearch(b.notes, k.hash&hashMask); i < len(b.notes) && b.notes[i]&hashMask == k.hash&hashMask; i++ {
+			e := Entry{Item: k.item, Count: int(b.notes[i] & countMask), CountedIn: b.first + b.notes[i]&^hashMask>>countBits}
+			if e.CountedIn >= since {
+				count = max(count, l.worth(e, countedIn))
+			}
 		}
 	}
 	return count

@@ -41,7 +41,7 @@ func TestSavedReportsAreListedHoweverLateAJuryWorks(t *testing.T) {
 	const epoch = 10 * time.Second
 	for name, meanwhile := range map[string]func(w *world){
 		"a stall": func(w *world) { w.run(12 * epoch) },
-		"a stall that outlasts the memory of lapsed entries": func(w *world) { w.run((list.LapsedEpochs + 8) * epoch) },
+		"a long stall": func(w *world) { w.run((list.LapsedEpochs + 8) * epoch) },
 		"restarts of all": func(w *world) {
 			for range 6 {
 				w.run(2 * epoch)
@@ -213,4 +213,20 @@ func TestALateCountIsNotPassedOffAsAPresentOne(t *testing.T) {
 			t.Errorf("as late by %d epochs, it has %d votes", lateBy, votes)
 		}
 	}
+}
+
+// Most of one committee is cut off, and saves a campaign whose holders then go. The other side's juries work all the while.
+func TestWhatTheSmallerSideSavesOutlastsALongCut(t *testing.T) {
+	inWindows(t, func(t *testing.T, window func(*roster.Sizes)) {
+		w := newTown(t, 24, 5*time.Second, window, func(s *roster.Sizes) { s.CommitteeSize = 12 })
+		item, side := w.item(evidence.Stamp, 0), w.Layout.Members(0)[:8]
+		w.parted = func(a, b roster.ID) bool { return slices.Contains(side, a) != slices.Contains(side, b) }
+		w.relink()
+		w.save(item, side[:4]...)
+		w.kill(side[:4]...)
+		w.run((list.LapsedEpochs + 10) * w.Genesis.Epoch)
+		w.parted = nil
+		w.relink()
+		w.await("the listing", 30*time.Second, func() bool { return w.flagged(item, w.Layout.Members(1)...) })
+	})
 }
