@@ -24,7 +24,9 @@ Short random faults had shown almost none, so two checks now play long ones.
 | | 32c8f12 | with the first fixes |
 |---|---|---|
 | `TestAllMailCountsOnceLongFaultsAreOver` | 2 of 12 seeds fail | 112 of 112 pass |
-| the promise check's `long_faults`, seed 1 | `settled` breaks in 24 of 45 cases | NEWRESULT |
+| the promise check's `long_faults`, seed 1 | `settled` breaks in 24 of 45 cases | it holds in all 45 |
+
+That run broke `listed`, `count`, `available`, `takes_mail` and `prompt`, around a stall of a machine that other tests were filling, and the former rule `lapses`. Another run broke nothing but P11.
 
 The scene's first three forms passed at 32c8f12. Its relays were cut off together, and one that hears any neighbour dates its mail at once. Neither check yet drops a relay, or fills the window.
 

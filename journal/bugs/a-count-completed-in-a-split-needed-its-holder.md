@@ -10,10 +10,8 @@
 
 **Fix.** The committee keeps the proof as [a debt](../late-proofs.md). Old reports that meet only after the heal, through the window's keepers, make one too.
 
-**What remains.** A member makes no such debt of reports that were all over three epochs old when it started, since it cannot know which were listed. So reports that were saved on both sides of a split are not listed if every honest keeper is restarted before the heal. The next copy lists them.
+**What remains.** See [Y22](restarts-in-a-cut-kept-saved-reports-apart.md).
 
 **Tests.** `TestSavedReportsAreListedHoweverLateAJuryWorks`, `TestReportsThatWereSavedOnBothSidesOfASplitAreListed` (internal/lab/ambush).
 
 **Cost.** A member that was cut off offers the items that were listed meanwhile, in up to eight epochs, and the other jurors ignore them.
-
-**Expected to fail,** for what remains: `TestReportsFromBothSidesOfASplitAreListedThoughTheirKeepersRestart`.

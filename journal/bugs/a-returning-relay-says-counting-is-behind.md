@@ -10,3 +10,5 @@ Nine of their items, listed by renewals in epoch 9, were listed again in epoch 1
 **Tried.** In `weighBacklog`, cap that time at the time since `cutAt`. In one run no node was then stale for too long, and one item was listed twice. But those cores were only 40% busy, and the rule applies only to a machine that is pressed or holds mail back.
 
 **Test.** Only that scene, which CI does not run.
+
+**Since then,** the time spent stale [has been fixed](a-missed-listing-put-a-peer-behind.md). The second listing remains.

@@ -36,7 +36,8 @@ func (p *Peer) weighBacklog() {
 	t.prover.UnsentFor = t.reporter.UnsentFor()
 	unlistedFor := t.prover.Behind(p.now)
 	p.behind = p.fromCut && p.late.Len() > 0 || max(t.prover.UnsentFor, unlistedFor) >= params.Overdue(epoch)
-	p.feed.Standing.Behind = unlistedFor >= params.Deadline(epoch) && !j.StandsBy()
+	// The others may have listed it while the peer was cut off.
+	p.feed.Standing.Behind = min(unlistedFor, p.now.Mono-p.cutAt) >= params.Deadline(epoch) && !j.StandsBy()
 }
 
 // holdsUp says whether more mail would make the peer's items later still. Counts give way to new mail, so they hold up all of it that is not light.

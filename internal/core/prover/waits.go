@@ -53,7 +53,7 @@ func (p *Prover) endWaits(now role.Moment) {
 	for p.waits.Len() > 0 {
 		first := p.waits.Front()
 		if w := first.watch; w.wait == first {
-			if p.watches[w.item] == w && !p.isMet(first.least) {
+			if p.watches[w.item] == w && !p.isMet(first.least) && p.list.Sure(first.least.CountedIn) {
 				if w.wasLoud = w.wasLoud || !p.isOrdinary(now, first.payers); !w.wasLoud {
 					return
 				}

@@ -41,7 +41,9 @@ type journal struct {
 	// whole says that the peer has caught up on this disk, or has had it since before any report was kept.
 	whole   bool
 	wholeAt store.Mark // is synced before that is noted
-	notedIn uint64     // the file of the last note
+	// keptUntil is the last epoch of the run before this one, if its log is whole.
+	keptUntil uint64
+	notedIn   uint64 // the file of the last note
 	// outdated says that this note says less than it could.
 	outdated bool
 	// lostIn is the last epoch whose reports the peer may have lost, if it has since met only keepers that had lost them too. Otherwise it is 0.
@@ -92,12 +94,14 @@ func (s *Store) Replayed(restored bool) {
 	if s.compact(); restored {
 		s.lostIn = blank
 		s.Doubt()
+	} else if s.whole {
+		s.keptUntil = s.notedIn
 	}
 }
 
 // Doubt is for a start whose log may lack something that it once had. The peer vouches for nothing until it has caught up.
 func (s *Store) Doubt() {
-	s.whole = false
+	s.whole, s.keptUntil = false, 0
 	if clear(s.levelIn); s.notedIn != 0 {
 		s.note(s.notedIn)
 	}

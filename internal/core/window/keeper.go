@@ -188,7 +188,6 @@ func (k *Keeper) signerOf(r evidence.Report) uint64 {
 }
 
 // noteGrowth is for an item with a new report of an epoch, which may have had no room here.
-// An item with no report since just before the start is left alone: the peer cannot know which of those were listed.
 func (k *Keeper) noteGrowth(now role.Moment, item evidence.Item, epoch uint64) {
 	records, newest := k.store.survey(item)
 	// The member has those that had no room, and the dates of renewals. To count some twice only has the prover look.
@@ -199,10 +198,16 @@ func (k *Keeper) noteGrowth(now role.Moment, item evidence.Item, epoch uint64) {
 			}
 		}
 	}
-	startedIn := k.seat.Rules.Genesis.EpochAt(now.Wall.Add(-now.Mono))
-	if newest = max(newest, epoch); records >= k.seat.Sizes().Need && newest+rules.Hold-1+rules.Window >= startedIn {
+	if newest = max(newest, epoch); records >= k.seat.Sizes().Need && k.keptIn(now, newest) {
 		k.out.Grown = append(k.out.Grown, role.Growth{Item: item, Epoch: newest})
 	}
+}
+
+// keptIn says whether the peer was keeping reports in an epoch, so that one which comes only now has been held up.
+// Any others refill its disk or a new committee, and it cannot know which of those were listed.
+func (k *Keeper) keptIn(now role.Moment, epoch uint64) bool {
+	startedIn := k.seat.Rules.Genesis.EpochAt(now.Wall.Add(-now.Mono))
+	return epoch+rules.Hold-1+rules.Window >= startedIn || k.seat.Rules.Roster.FromEpoch <= epoch && epoch <= k.store.keptUntil
 }
 
 // Counting returns the true reports of an item that count in an epoch, in the order of holders, and the work of finding them.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -48,4 +49,45 @@ func TestNoCountIsShownAsSurePastItsDeadline(t *testing.T) {
 	})
 	a.LiftAll()
 	a.await("the count", 2*a.Genesis.Epoch, func() bool { return a.flagged(item, up...) && a.count(item) == len(up) })
+}
+
+// A full machine is cut off while it waits for a listing, which comes and lapses meanwhile.
+func TestAListingThatAPeerMissedDoesNotPutItBehind(t *testing.T) {
+	w := newTown(t, 7, 10*time.Second)
+	w.peers[0].tickEvery = 250 * time.Millisecond
+	item, stall := w.item(evidence.Stamp), w.Drop(scene.Votes)
+	w.deliver(item, 1, 2, 3, 4)
+	w.run(3 * time.Second)
+	w.parted = func(a, _ roster.ID) bool { return a == 0 }
+	w.relink()
+	stall.Lift()
+	w.run(9 * w.Genesis.Epoch)
+	w.parted = nil
+	w.relink()
+	w.await("it to be current", 10*time.Second, func() bool { return !w.stale(0) })
+	if w.within(3*w.Genesis.Epoch, func() bool { return w.stale(0) }) {
+		t.Errorf("it is stale again: %s", w.peers[0].Standing().Stale(w.now(0)))
+	}
+}
+
+// Two of seven come back from a cut with much mail, and two others then go down.
+func TestTheArrearsOfTwoRelaysMakeNobodyElseStale(t *testing.T) {
+	if knownbug.Open(t, "Y24", `a peer that had no fault is stale`) {
+		return
+	}
+	w := newTown(t, 7, 5*time.Second)
+	w.parted = func(a, b roster.ID) bool { return a < 2 && b >= 2 }
+	w.relink()
+	w.during(45*time.Second, func() {
+		for range 100 {
+			w.deliver(w.item(evidence.Stamp), 0, 1)
+		}
+	})
+	w.run(5 * w.Genesis.Epoch)
+	w.parted = nil
+	w.relink()
+	w.run(5 * time.Second)
+	if w.kill(2, 3); w.within(20*time.Second, func() bool { return w.stale(6) }) {
+		t.Error("a peer that had no fault is stale")
+	}
 }

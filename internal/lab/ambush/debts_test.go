@@ -40,7 +40,7 @@ func (w *world) debts(ids ...roster.ID) (debts int) {
 func TestSavedReportsAreListedHoweverLateAJuryWorks(t *testing.T) {
 	const epoch = 10 * time.Second
 	for name, meanwhile := range map[string]func(w *world){
-		"a stall": func(w *world) { w.run(12 * epoch) },
+		"a stall":      func(w *world) { w.run(12 * epoch) },
 		"a long stall": func(w *world) { w.run((list.LapsedEpochs + 8) * epoch) },
 		"restarts of all": func(w *world) {
 			for range 6 {
@@ -95,9 +95,6 @@ func TestReportsThatWereSavedOnBothSidesOfASplitAreListed(t *testing.T) {
 }
 
 func TestReportsFromBothSidesOfASplitAreListedThoughTheirKeepersRestart(t *testing.T) {
-	if knownbug.Open(t, "W8", `waited 40s for the listing`) {
-		return
-	}
 	saveOnBothSides(t, func(w *world) {
 		w.restart(slices.DeleteFunc(slices.Clone(w.Roster.IDs()), func(id roster.ID) bool { return w.peers[id].down })...)
 		w.run(w.Genesis.Epoch)
@@ -229,4 +226,25 @@ func TestWhatTheSmallerSideSavesOutlastsALongCut(t *testing.T) {
 		w.relink()
 		w.await("the listing", 30*time.Second, func() bool { return w.flagged(item, w.Layout.Members(1)...) })
 	})
+}
+
+// One of seven misses a listing in a cut. The rest restart in turn once it has lapsed.
+func TestRestartsInACutListNoLapsedItemAgain(t *testing.T) {
+	if knownbug.Open(t, "Y23", `listed again`) {
+		return
+	}
+	w := newTown(t, 7, 10*time.Second, func(s *roster.Sizes) { s.Window.Seconds = 3600 })
+	item := w.item(evidence.Stamp)
+	w.parted = func(a, _ roster.ID) bool { return a == 0 }
+	w.relink()
+	w.save(item, 1, 2, 3, 4)
+	w.run(10 * w.Genesis.Epoch)
+	for _, id := range span(1, 7) {
+		w.restart(id)
+		w.run(3 * time.Second)
+	}
+	w.parted = nil
+	if w.relink(); w.within(4*w.Genesis.Epoch, func() bool { return w.flagged(item, 6) }) {
+		t.Error("the item is listed again, with no new copy")
+	}
 }
