@@ -53,3 +53,24 @@ func TestAllThatIsConfirmedOfABurstBeyondTheHardwareIsListed(t *testing.T) {
 		})
 	}
 }
+
+// Twelve nodes with a window share a core. A burst leaves their relays a minute of work, behind which campaigns of eight holders go on.
+func TestANetworkWithAWindowComesToRestAfterABurst(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a minute")
+	}
+	t.Parallel()
+	const nodes, perSecond, seconds, calm = 12, 10_000, 10, 140
+	hs := newHardship(t, "steady", workload.Options{Nodes: nodes, Epochs: 18, Rate: 1, Window: time.Hour})
+	hs.header.PerMachine, hs.header.Limits, hs.header.Overload = nodes, trace.Limits{Cores: 1}, &trace.Overload{From: 10, To: calm}
+	random := rand.New(rand.NewPCG(1, 1))
+	for i := range perSecond * seconds {
+		hs.add(trace.Line{T: 10 + float64(i)/perSecond, Deliver: fmt.Sprintf("%032x", i), To: []int{random.IntN(nodes)}})
+	}
+	for i := range 10 * int(hs.header.Length().Seconds()) {
+		hs.add(trace.Line{T: float64(i) / 10, Deliver: fmt.Sprintf("%040x", i), To: random.Perm(nodes)[:8]})
+	}
+	h, summary := hs.recordCalm(t)
+	needCases(t, "refusals", needAllAccepted(t, h), 10)
+	needCases(t, "items that fell due afterwards", summary.Checked.Listed, 100)
+}
