@@ -31,9 +31,9 @@ func (v *Version) IsOverdue(s Signing) bool {
 	return is
 }
 
-// mayBeFiled says whether a true report can get receipts under this version.
+// mayBeFiled says whether a true report can get receipts under this version. An overdue stamp can, once its holder is back to renew it.
 func (v *Version) mayBeFiled(r evidence.Report) bool {
-	return v.Roster.Former == nil || !v.IsOverdue(v.SigningOf(r.Original()))
+	return v.Roster.Former == nil || r.Renewed() && r.Item.Scheme() != evidence.Claim || !v.IsOverdue(v.SigningOf(r.Original()))
 }
 
 // AsOverdue returns a claim as this version takes it if its holder signed it with a key that it did not yet know it had lost.

@@ -39,8 +39,11 @@ func (v *Version) CountedAs(r evidence.Report) uint64 {
 
 // renewer checks all of a renewal but its signature and its original's, and returns the key that must have made it.
 func (v *Version) renewer(r evidence.Report) (sig.PublicKey, error) {
-	original := r.Original()
-	key, enrolled := v.HolderKey(r.Holder, v.EpochOf(r))
+	original, holder := r.Original(), r.Holder
+	if r.Item.Scheme() != evidence.Claim { // A relay that has come back can sign its claims anew, but not its stamps.
+		holder = v.Roster.LatestID(holder)
+	}
+	key, enrolled := v.HolderKey(holder, v.EpochOf(r))
 	if !enrolled || !v.Renews(v.EpochOf(original), v.EpochOf(r)) || r.Ticket() != evidence.Ticket(original.Source()) {
 		return key, errors.New("the renewal does not fit its report")
 	}

@@ -161,6 +161,9 @@ func (p *Peer) renew(t *term, report evidence.Report) bool {
 		return t.reporter.TakeOwn(renewal)
 	// A stamp may name a former id, and an item has one renewal from each source in an epoch. Partners fetch such reports from the window.
 	case t.keeper != nil && t.keeper.Keep(p.now, report):
+		if !own && t.rules.CheckEvidence(renewal) == nil { // No receipt can reach a former id, but a proof needs a fresh report.
+			p.sendCopies(t, renewal, t.rules.Layout.Paths())
+		}
 	case !t.reporter.Repeats(renewal):
 		p.counts.expiredReports++
 	}

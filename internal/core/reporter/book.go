@@ -38,6 +38,7 @@ type record struct {
 	source          uint8
 	unsampled       bool
 	inherited       bool // see inherit
+	stranded        bool // its receipt came in a cut
 	lost            bool // the disk has damaged it, so the item may be taken again
 }
 

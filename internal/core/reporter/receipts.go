@@ -129,6 +129,9 @@ func (r *Reporter) check(now role.Moment, receipts []rules.Receipt, blames ...fu
 	for _, v := range verified {
 		if receipt := v.Receipt(); r.awaits(now, receipt) {
 			if ref, ok := r.disk.Append(wire.Message{Kind: wire.Receipt, Period: r.seat.Rules.Period(receipt.Epoch), Body: receipt.Pack()}); ok {
+				for a := range r.ends(receipt) {
+					a.book.records[a.record].stranded = !now.Connected
+				}
 				r.settle(receipt, ref)
 			}
 		}

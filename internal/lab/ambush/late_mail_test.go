@@ -95,6 +95,21 @@ func TestMailFromACutCountsWhateverTheRelaysIdAndKeyHaveBecome(t *testing.T) {
 	rekey := func(w *world, from uint64) {
 		publish(w, w.Next(from, func(d *roster.Draft) { _ = d.Rekey(relay, newKey.Public(), w.Version.Network.VoteKey(newKey)) }))
 	}
+	returnsAfter := func(away uint64) func(*world, func()) {
+		return func(w *world, take func()) {
+			dropped := publish(w, w.Next(3, func(d *roster.Draft) { _ = d.Leave(relay) }))
+			w.run(3 * epoch)
+			take()
+			publish(w, dropped.Next(2+away, func(d *roster.Draft) {
+				d.Join(w.Key(relay).Public(), w.Version.Network.VoteKey(w.Key(relay)), "back.invalid:7400")
+			}))
+			w.run(time.Duration(away) * epoch)
+			w.kill(relay)
+			back := w.add(w.Key(relay), slices.Clone(w.peers[asker].rosters)...)
+			w.peers[back].log = w.peers[relay].log
+			w.restart(back)
+		}
+	}
 	for name, play := range map[string]func(w *world, take func()){
 		"it is off for two versions": func(w *world, take func()) {
 			w.run(7 * epoch)
@@ -119,19 +134,8 @@ func TestMailFromACutCountsWhateverTheRelaysIdAndKeyHaveBecome(t *testing.T) {
 			w.peers[relay].key, w.peers[relay].rosters = newKey, slices.Clone(w.peers[asker].rosters)
 			w.restart(relay)
 		},
-		"it is dropped, and returns": func(w *world, take func()) {
-			dropped := publish(w, w.Next(3, func(d *roster.Draft) { _ = d.Leave(relay) }))
-			w.run(3 * epoch)
-			take()
-			publish(w, dropped.Next(8, func(d *roster.Draft) {
-				d.Join(w.Key(relay).Public(), w.Version.Network.VoteKey(w.Key(relay)), "back.invalid:7400")
-			}))
-			w.run(6 * epoch)
-			w.kill(relay)
-			back := w.add(w.Key(relay), slices.Clone(w.peers[asker].rosters)...)
-			w.peers[back].log = w.peers[relay].log
-			w.restart(back)
-		},
+		"it is dropped, and returns": returnsAfter(6),
+		"it returns much later":      returnsAfter(80),
 	} {
 		for _, scheme := range []evidence.Scheme{evidence.Claim, evidence.Stamp} {
 			t.Run(fmt.Sprint(name, ", ", scheme), func(t *testing.T) {
@@ -246,4 +250,16 @@ func TestLateMailCountsInItsOwnEpochsWithoutAWindow(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Most of one committee is cut off together, for longer than jurors remember what they have listed.
+func TestMailThatIsSavedOnTheSmallSideOfALongCutIsListed(t *testing.T) {
+	w := newTown(t, 18, 6*time.Second, withAnHour, func(s *roster.Sizes) { s.CommitteeSize = 6 })
+	item, side := w.item(evidence.Stamp, 0), w.Layout.Members(0)[:5]
+	w.setApart(side...)
+	w.run(2 * w.Genesis.Epoch)
+	w.save(item, side...)
+	w.run(80 * w.Genesis.Epoch)
+	w.setApart()
+	w.wantListed(item, w.others(1, side)[0], len(side))
 }
