@@ -35,4 +35,17 @@ These are simulated runs. "Five times" is the listings in `TestSlowCoresGoOnList
 **The cost.** At five times the capacity about a tenth fewer items are listed during the surge than when nodes confirmed all and lost most.
 An overload now lasts until the relays have been relieved of it. Meanwhile holders drift apart: in P12's burst, with 10 s epochs and no window, only 1,183 of 9,000 campaigns were confirmed by all five holders within an epoch. We had guessed at least 1,800. With a window all were listed.
 
+**Refusals must be cheap.** A second reader played a relay with one queue, which sends all its mail again after each second. Decoding what they refused then took all of the nodes' CPU, even after the relief.
+A node that has refused more a second time than it could send now refuses large batches unread.
+
+| relay | five times, of 1,228 | items late after it | ten times: listings a second | promise 1 two epochs after that |
+|---|--:|--:|--:|---|
+| one queue, before | 501 | 114 | 19 | broken |
+| one queue, refused mail at its back | 1,213 | 0 | 319 | broken |
+| one queue, refused mail at its front | 1,242 | 0 | 312 | broken |
+| the lab's old one, which ignores `Retry-After` | 1,031 | 0 | 312 | broken |
+| the lab's, with new mail apart | 1,284 | 0 | 83 | kept |
+
+What is left at ten times is the cost of refusing. Its 48,000 campaigns take 150 s at 319 a second, and promise 1 falls due again after 40 s. A relay with one queue has not yet offered the new mail by then.
+
 **What it cannot do.** The pace falls only once there is strain, so the first seconds of a burst are confirmed whatever they cost. A batch is taken whole, though it alone may take longer than the deadline. Such mail is late, and not lost.

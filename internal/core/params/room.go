@@ -18,6 +18,8 @@ const (
 	ShortWait = time.Second / 2
 	// RelayTurn is by when a relay has sent a refused batch again: twice what it is asked to wait.
 	RelayTurn = 2 * time.Second
+	// Rereads is how many sightings a full peer reads and refuses again, before it refuses large batches unread.
+	Rereads = 1000
 	// RefusalsRemembered bounds the items that a full peer knows again.
 	RefusalsRemembered = 1 << 20
 )

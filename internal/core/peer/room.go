@@ -23,6 +23,8 @@ type refusals struct {
 	until, lineUntil time.Duration
 	// newMail is overdrawn while that comes about as fast as the pace, or faster.
 	newMail flow.Bucket
+	// rereads is overdrawn while more is refused a second time than the peer could send.
+	rereads flow.Bucket
 }
 
 // Screen refuses a batch for which the peer has no room.
@@ -48,7 +50,24 @@ func (p *Peer) Screen(now clock.Time, batch []evidence.Item, waiting int) error 
 		return nil
 	}
 	p.counts.refusedMail++
-	r.note(now.Mono, keys, isNew)
+	if r.note(now.Mono, keys, isNew); !isNew {
+		r.rereads.Resize(now.Mono, p.capacity(), params.Rereads)
+		r.rereads.Spend(now.Mono, float64(len(keys)))
+	}
+	return ErrFull
+}
+
+// ScreenUnread refuses a large batch that is probably sent again in vain. To read those could take all of a
+// slow peer's CPU, and it would then never have room again.
+func (p *Peer) ScreenUnread(now clock.Time, waiting int) error {
+	p.advance(now)
+	r := &p.refusals
+	if now.Mono >= r.until || r.rereads.Tokens(now.Mono) >= 0 || p.hasRoomFor(0, waiting, false) {
+		return nil
+	}
+	p.counts.refusedMail++
+	r.note(now.Mono, nil, false)
+	r.rereads.Spend(now.Mono, LargeBatch)
 	return ErrFull
 }
 

@@ -167,7 +167,9 @@ func (p *player) post(box *mailbox, batch []letter) {
 	t, next := &box.incoming, &box.incoming
 	t.mu.Lock()
 	if t.open--; full {
-		next, t.nextPost = &box.deferred, p.net.Now()+deferFor
+		if t.nextPost = p.net.Now() + deferFor; !p.OneQueue {
+			next = &box.deferred
+		}
 	} else if len(refused) == len(batch) {
 		if t.nextPost = p.net.Now() + retryAfter; box.sparing {
 			t.wary = minPostItems

@@ -115,6 +115,11 @@ func (n *node) Deliver(mail []history.Item) (client.Results, error) {
 	if err != nil {
 		return client.Results{}, err
 	}
+	if len(mail) >= peer.LargeBatch {
+		if full := c.machine.ScreenUnread(c.now(), c.mailWaiting); full != nil {
+			return client.Results{}, c.refuse(full)
+		}
+	}
 	results, held := make([]client.Result, len(mail)), false
 	sightings, source := make([]evidence.Report, len(mail)), evidence.Source{Key: w.founded.Source, TicketSecret: w.founded.TicketSecret}
 	for i, m := range mail {

@@ -59,9 +59,9 @@ type Options struct {
 	// That shows how a network recovers: 100 nodes listed 0.3 items a second meanwhile, of about 20. It is off because
 	// an overload excuses promises. Turn it on to test recovery. See journal/limits.md.
 	Starve bool
-	// Pursue and Revisit are as in play.Options.
-	Pursue  func(history.Report) bool
-	Revisit bool
+	// Pursue, Revisit and OneQueue are as in play.Options.
+	Pursue            func(history.Report) bool
+	Revisit, OneQueue bool
 	// Progress, if set, is told of each stage of the run.
 	Progress func(stage string)
 	// Overhear, if set, is shown each frame as it is sent, and the trace's time. It must not keep the frame.
@@ -187,7 +187,7 @@ func (w *world) play(o Options) error {
 	}
 	return play.Run(w, w.record, play.Options{
 		Next: o.Next, Header: o.Header, Founded: w.founded, Signer: w.signer, Seed: o.Seed,
-		Pursue: o.Pursue, Revisit: o.Revisit, Progress: o.Progress,
+		Pursue: o.Pursue, Revisit: o.Revisit, OneQueue: o.OneQueue, Progress: o.Progress,
 	})
 }
 

@@ -15,8 +15,8 @@ import (
 
 // A surge asks too much of a network for two epochs. Two epochs of light mail follow.
 type surge struct {
-	hops int
-	thin bool
+	hops           int
+	thin, oneQueue bool
 	// lie is what a quarter of the peers say of the pace.
 	lie string
 	// rate is each peer's mail a second meanwhile, and cpu the share of its processor that it is left.
@@ -75,6 +75,18 @@ func TestSlowCoresGoOnListingAtFiveTimesTheirCapacity(t *testing.T) {
 	o := surge{hops: 1, lie: trace.Throttle, rate: 5 * capacity, cpu: 0.25}.play(t)
 	best := capacity * honestPeers / (campaignHolders + otherMail)
 	needCases(t, "listings in the surge", o.listings[0]+o.listings[1], int(best*4/5*surgeEnds.Seconds()))
+}
+
+// The same, but each relay sends all that it has again after every second. To read that must not keep its node full for good.
+func TestSlowCoresRecoverThoughTheirRelaysSendAllAgain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes half a minute")
+	}
+	t.Parallel()
+	const capacity = 40.0
+	o := surge{hops: 1, oneQueue: true, lie: trace.Throttle, rate: 5 * capacity, cpu: 0.25}.play(t)
+	best := capacity * honestPeers / (campaignHolders + otherMail)
+	needCases(t, "listings in the surge", o.listings[0]+o.listings[1], int(best*2/3*surgeEnds.Seconds()))
 }
 
 // Their mail fills the machines, and two sevenths of the peers are cut off for 15 s.
@@ -149,7 +161,7 @@ func (s surge) play(t *testing.T) (o outcome) {
 		Sizes: map[string]int{"committee_size": 8, "links": 16, "paths": 6, "jury_size": 32, "hops": s.hops},
 	}
 	hs := newHardship(t, "steady", options)
-	hs.lines = nil
+	hs.lines, hs.oneQueue = nil, s.oneQueue
 	usual, all := trace.Limits{Cores: 2, Speed: 0.4}, rand.New(rand.NewPCG(1, 1)).Perm(options.Nodes)
 	if s.thin {
 		usual.Speed, usual.MbitPerS = 1, 1
