@@ -188,6 +188,31 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 
 | | Open |
 |---|---|
+| W3 | [A backup from before the first run was trusted](bugs/a-backup-from-before-the-first-run-was-trusted.md) |
+| O2, O12 | [An authority that was cut off reseeded, and dropped a running member](bugs/a-cut-off-authority-acted-alone.md) |
+| Q4 | [A jury that stalled below the bar never showed](bugs/a-jury-that-stalled-below-the-bar-never-showed.md) |
+| O8 | [A version that took effect in the past voided saved reports](bugs/a-late-version-voided-saved-reports.md) |
+| W4, H6 | [A longer window revived expired reports](bugs/a-longer-window-revived-reports.md) |
+| X7 | [A name above a listed one was NXDOMAIN](bugs/a-name-above-a-listed-one-is-nxdomain.md) |
+| B3 | [A member that was restored after a drop lost and revived requests](bugs/a-restored-member-revived-undone-requests.md) |
+| L133 | [A relay that returns with a backlog says that counting is behind](bugs/a-returning-relay-says-counting-is-behind.md) |
+| F4 | [A spam chose which letter its reports hit](bugs/a-spam-chose-what-its-reports-hit.md) |
+| P16 | [A tally lacked a report that only a silent fallback had](bugs/a-tally-lacked-a-silent-fallbacks-report.md) |
+| C3 | [After a pause or a cut, empty disks vouched that nothing was cleared](bugs/empty-disks-vouched-for-clearings-after-a-cut.md) |
+| F7 | [`export` kept a scheme that was voted out](bugs/export-keeps-a-scheme-that-was-voted-out.md) |
+| B5 = U1, B8 | [Going back a release lost saved reports](bugs/going-back-a-release-lost-the-ring.md) |
+| Y23 | [Lapsed items are listed again after restarts](bugs/lapsed-items-were-listed-again.md) |
+| B4, U8, P5 = H11, W1, H16, O15, B9 | [Members that had lost reports took themselves for whole](bugs/members-that-had-lost-reports-took-themselves-for-whole.md) |
+| L130 b and c, U21, U22; L131 | [Nodes were current while counting was behind](bugs/nodes-were-current-while-counting-was-behind.md) |
+| B2, O13, O10, O11 | [Old and withdrawn votes were carried, and a used invitation worked again](bugs/old-votes-were-carried.md) |
+| U33, E30 | [Pyzor checks were answered, and then lost](bugs/pyzor-checks-were-answered-and-lost.md) |
+| L132, in part | [Refusals kept a node full](bugs/refusals-kept-a-node-full.md) |
+| count-3, N33 | [Some sizes had worse odds than were promised](bugs/sizes-with-worse-odds-than-promised.md) |
+| C6, E13 | [The milter dropped mail that got no answer](bugs/the-milter-dropped-mail-that-got-no-answer.md) |
+| F31, F27 | [The new key of the whole, and what 32c8f12 stored and sends](bugs/the-new-whole-and-what-was-stored.md) |
+| X3, E16 | [`clear` and Rspamd made other digests than Pyzor](bugs/three-programs-made-three-digests.md) |
+| Y24 | [Two relays' arrears make every node stale while two others are down](bugs/two-relays-arrears-made-all-stale.md) |
+| C9, F3 | [`verify` passed edited clearings, and ones that never held](bugs/verify-passed-edited-clearings.md) |
 | A60 | [A long cut leaves nodes in doubt](bugs/a-long-cut-leaves-nodes-in-doubt.md) |
 | A130 | [Liars who hold a committee slow its tempo, and can keep a count low](bugs/liars-slow-a-committees-tempo.md) |
 | K7 | [Pausing half of a jury made every peer stale](bugs/half-a-jury-stopped-the-network.md) |
@@ -197,7 +222,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | P22 | [A slow node stayed stale under a flood](bugs/a-slow-node-stayed-stale-under-a-flood.md) |
 | T130 | [Most peers can doubt for a moment after a roster change](bugs/all-doubt-after-a-roster-change.md) |
 
-| | No full fix is possible |
+| | Once held to have no full fix; a ✗ in the known issues says which still are |
 |---|---|
 | A6 | [Peers that were cut off behind liars denied listed items](bugs/peers-behind-liars-denied-listed-items.md) |
 | A13 | [Former members could list anything for twelve epochs](bugs/former-members-listed-anything.md) |
@@ -235,6 +260,106 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 
 | | Fixed |
 |---|---|
+| U6 | [A clearing ended when an authority was replaced, or all disks were lost](bugs/a-clearing-ended-with-an-authority-or-the-disks.md) |
+| W8 | [A count that was completed in a split needed its last holder](bugs/a-count-completed-in-a-split-needed-its-holder.md) |
+| Y5 | [A count stopped at the roster's size](bugs/a-count-stopped-at-the-rosters-size.md) |
+| C2 | [A crash lost a clearing that every member showed](bugs/a-crash-lost-a-clearing-that-all-showed.md) |
+| F1 | [Cleared mail was refused while its node doubted the list](bugs/a-doubt-hid-a-clearing.md) |
+| E29, E28, E23 | [A filter behind Exim judged mail again](bugs/a-filter-behind-exim-judged-mail-again.md) |
+| U11 | [A forged header passed by `sendmail` or a second port](bugs/a-forged-header-passed-by-other-ports.md) |
+| Q3, J26 | [A member remembered a listing that expelled members had forged](bugs/a-forged-listing-was-remembered.md) |
+| G3 | [A full window missed the copy that completed a count](bugs/a-full-window-missed-the-completing-copy.md) |
+| F9, F10 | [A gateway kept the policy of its start](bugs/a-gateway-kept-the-policy-of-its-start.md) |
+| X6 | [A hidden file beside a key stopped a node](bugs/a-hidden-file-beside-a-key-stopped-a-node.md) |
+| J4 | [A node whose disk hung stayed ready](bugs/a-hung-disk-was-ready.md) |
+| V5 | [A late signature could panic a member](bugs/a-late-signature-panicked-a-member.md) |
+| | [A later offer replaces an honest one (V6): open](bugs/a-later-offer-replaces-an-honest-one.md) |
+| F25, F32 | [A link that `To` repeated was left out of the whole](bugs/a-link-in-to-was-left-out-of-the-whole.md) |
+| | [A local user could borrow another message's header by SMTP](bugs/a-local-user-borrowed-a-header-by-smtp.md) |
+| Y21 | [A long cut outlasted the jurors' memory](bugs/a-long-cut-outlasted-the-jurors-memory.md) |
+| | [A long fetch of past listings answers no unlisted mail (U34): open](bugs/a-long-fetch-answers-no-unlisted-mail.md) |
+| U4 | [A lost roster dropped saved reports](bugs/a-lost-roster-dropped-saved-reports.md) |
+| V3 | [A member banned its honest mates for true signatures](bugs/a-member-banned-mates-for-true-signatures.md) |
+| | [A listing that a peer had missed kept it stale](bugs/a-missed-listing-put-a-peer-behind.md) |
+| F22, F23 | [A narrow clearing had cleared mail refused](bugs/a-narrow-clearing-had-cleared-mail-refused.md) |
+| E1, E31, E25 | [Reports of a phishing copy got its original refused](bugs/a-phishing-copy-got-its-original-refused.md) |
+| C15 | [A rebuilt member's next `clear` erased its earlier requests](bugs/a-rebuilt-member-signed-its-requests-away.md) |
+| C11 | [A member that was rekeyed while stopped, and then dropped, lost its requests](bugs/a-rekeyed-member-lost-its-requests-on-return.md) |
+| F29, F30 | [A report missed the relay's verdict](bugs/a-report-missed-the-relays-verdict.md) |
+| F12 | [A listing that was only `reported` refused mail](bugs/a-reported-listing-refused-mail.md) |
+| O1 | [A relay that came back under a new id counted twice](bugs/a-returned-relay-counted-twice.md) |
+| O7 | [A run with sudo kept the service from starting](bugs/a-run-with-sudo-stopped-the-service.md) |
+| H7 | [A second copy kept a stamped campaign off the list](bugs/a-second-copy-kept-a-campaign-off-the-list.md) |
+| Y1, Y3 | [A second gateway's stamp passed for a repeat](bugs/a-second-gateways-stamp-passed-for-a-repeat.md) |
+| B1 | [A node that was restored from a slow backup forgot past listings](bugs/a-slow-backup-forgot-past-listings.md) |
+| | [A slow start dates mail too late (U3, L130 e): open](bugs/a-slow-start-dates-mail-too-late.md) |
+| | [A soak seed leaves all peers stale (U45): open](bugs/a-soak-seed-leaves-all-stale.md) |
+| H1 | [A stale tally had a count](bugs/a-stale-tally-had-a-count.md) |
+| Q5 | [A stalled jury was forgotten every third epoch](bugs/a-stalled-jury-was-forgotten.md) |
+| U17 | [A starting node listened, but did not answer](bugs/a-start-synced-each-file-in-turn.md) |
+| E33 | [A typo brought a removed allow entry back](bugs/a-typo-brought-a-removed-entry-back.md) |
+| B11, B13 | [A version could not be closed for as long as that was needed](bugs/a-version-could-not-be-closed-late.md) |
+| E17, E11, E5 | [Accepted mail was judged again, and bounced](bugs/accepted-mail-was-judged-again.md) |
+| F2 | [An allowed fingerprint stopped allowing its message](bugs/an-allowed-fingerprint-stopped-allowing.md) |
+| B12 | [An authority that was far behind the members forked the roster](bugs/an-authority-far-behind-forked.md) |
+| O16 | [After an exodus and a reseed, the rest stayed stale for fifteen epochs](bugs/an-exodus-after-a-reseed-left-the-rest-stale.md) |
+| B6 | [An old ring overwrote newer records](bugs/an-old-ring-overwrote-newer-records.md) |
+| V4 | [An unsigned head let former members' update in](bugs/an-unsigned-head-let-a-forgery-in.md) |
+| O5, O6, U10 | [An upgrade deadlocked the authorities, and made juries narrow unasked](bugs/an-upgrade-deadlocked-the-authorities.md) |
+| U9 | [After an upgrade, a third of the members could make anything popular](bugs/an-upgrade-kept-unsafe-trust.md) |
+| B7 | [Another member's data was accepted after a change of key, and by followers](bugs/anothers-data-was-accepted-after-a-rekey.md) |
+| C7, C8, C14 | [Four answers left a clearing out](bugs/answers-left-out-a-clearing.md) |
+| C13 | [Many calls for certificates made a node stale](bugs/calls-for-certificates-made-a-node-stale.md) |
+| G5, U18 | [Catching up took a minute on idle cores](bugs/catching-up-rested-on-idle-cores.md) |
+| E2, E3, E15, E7 | [`clear` confirmed other keys than were scored](bugs/clear-confirmed-other-keys-than-were-scored.md) |
+| C16, C12 | [`clear` said "Cleared" of what only one node had](bugs/clear-was-confirmed-from-one-disk.md) |
+| F11 | [Clearing a short bounce cleared the spam in it](bugs/clearing-a-bounce-cleared-its-spam.md) |
+| L130 a1 and a3, U2, P12 | [Confirmed reports expired unsent](bugs/confirmed-reports-expired-unsent.md) |
+| U42 | [Replacing disks in turn lost past listings](bugs/disks-replaced-in-turn-lost-past-listings.md) |
+| C5 | [Followers left no room for their own fetches](bugs/followers-leave-no-room-for-their-fetches.md) |
+| W5 | [On full disks, a listing's only copy was deleted](bugs/full-disks-deleted-a-listings-only-copy.md) |
+| | [Heads are slow without the first proposers, or on a slow disk (U27): open](bugs/heads-are-slow-without-the-first-proposers.md) |
+| W7, H4, G2 | [Late copies never raised a count](bugs/late-copies-raised-no-count.md) |
+| J1 | [Founders that started after two reseeds waited for the last one](bugs/late-founders-waited-for-the-last.md) |
+| O9, Y2, Y4, J2, J5, J8 | [Late mail died with its id, key or roster version](bugs/late-mail-died-with-its-id-key-or-version.md) |
+| J9 | [Newcomers that started late left the whole network unready](bugs/late-newcomers-left-all-unready.md) |
+| Q1, Q2 | [Liars alone reached the bar](bugs/liars-reached-the-bar.md) |
+| W2, H3, G1, U41 | [Mail taken after a start in a cut was dropped](bugs/mail-after-a-start-in-a-cut-was-dropped.md) |
+| Y20, Y21 | [Mail from a very long cut was tallied, but listed nothing](bugs/mail-from-a-very-long-cut-listed-nothing.md) |
+| B10, J6, N17, U43 | [The silence of members that lacked past listings was taken for a denial](bugs/members-that-lacked-listings-denied-them.md) |
+| O14, O4 | [`move` made a secret public, and a repeated `rekey` changed the key again](bugs/move-and-rekey-were-careless.md) |
+| H8, U44 | [Nine missed versions stranded a member](bugs/nine-missed-versions-stranded-a-member.md) |
+| | [`observe`, `check` and the Go client mishandled batches](bugs/observe-and-check-mishandle-batches.md) |
+| | [Old reports that came after a renewal woke no prover](bugs/old-reports-after-a-renewal-woke-no-prover.md) |
+| | [One `clear` by a busy authority makes every follower stale (C10): open](bugs/one-clear-makes-followers-stale.md) |
+| V2 | [One host could freeze a follower](bugs/one-host-could-freeze-a-follower.md) |
+| | [One sound witness too few leaves peers stale (U19): open](bugs/one-sound-witness-too-few.md) |
+| O15 | [One version could replace every member](bugs/one-version-replaced-every-member.md) |
+| F26, F28 | [`Received` lines were misread, or believed of strangers](bugs/received-lines-were-misread.md) |
+| W6, H13, G4 | [Renewals beyond a quota were skipped for good](bugs/renewals-beyond-a-quota-were-skipped.md) |
+| L130 d | [Renewals fed on themselves](bugs/renewals-fed-on-themselves.md) |
+| F20, F35 | [After a new authority, renewing a request ended its clearing](bugs/renewing-a-request-ended-a-clearing.md) |
+| Y22 | [Reports that met after a cut and restarts listed nothing](bugs/restarts-in-a-cut-kept-saved-reports-apart.md) |
+| L130 a2 | [Saved reports expired unlisted](bugs/saved-reports-expired-unlisted.md) |
+| J3, J10, J7 | [A dropped member could not return, an approval outlasted an expulsion, and a crash forgot a check-in](bugs/seats-approvals-and-check-ins.md) |
+| E12, E14, X4 | [Spammers were learnt as senders, and true senders were not](bugs/senders-were-seeded-wrongly.md) |
+| X1, E26, E8 | [Shown text was taken for hidden, and other faults in what is spared](bugs/shown-text-was-taken-for-hidden.md) |
+| X2 | [Validly signed mail with an odd header was marked](bugs/signed-mail-with-an-odd-header-was-marked.md) |
+| E32 | [Stamped reports ended a refusal by claims](bugs/stamps-undid-a-refusal-by-claims.md) |
+| O3, X5 | [Authorities with full disks showed a quorum, and SIGHUP ended one](bugs/stuck-authorities-showed-a-quorum.md) |
+| V1 | [Two liars could get every honest witness banned](bugs/swapped-votes-got-honest-witnesses-banned.md) |
+| C4, H17, H14, H5 | [The bar followed the versions that were at hand](bugs/the-bar-followed-the-versions-at-hand.md) |
+| | [The checker dates claims by its own clock (U37): open](bugs/the-checker-dates-claims-by-its-own-clock.md) |
+| E27, X8 | [The export had a listing twice, and no SOA](bugs/the-export-had-a-listing-twice.md) |
+| E10 | [The trap split a spam, and bounced it](bugs/the-trap-split-and-bounced-a-spam.md) |
+| J23 | [Two reboots, with two of seven away, stopped all tallies](bugs/two-reboots-stopped-all-tallies.md) |
+| | [Two tests pass only at their own moments (U46): open](bugs/two-tests-pass-only-at-their-own-moments.md) |
+| C1 | [Undoing one fingerprint took back requests for whole messages](bugs/undoing-a-fingerprint-took-back-messages.md) |
+| F21, F33, F34 | [Undoing one file took back another with the same words](bugs/undoing-one-file-took-back-another.md) |
+| V7 | [`verify` called a twin's copy saved](bugs/verify-called-a-twins-copy-saved.md) |
+| E9, E22, E21, E20 | [Known, allowed and merely popular mail was reported as spam](bugs/wanted-mail-was-reported-as-spam.md) |
+| E6, E24, E4, E18, E19, E34 | [`watch` named wanted mail, and omitted spam](bugs/watch-named-the-wrong-copies.md) |
+| F5, F6, F8 | [`watch` omitted copies around a clearing, or behind a slow reader](bugs/watch-omits-copies-around-a-clearing.md) |
 | A1 | [Two liars kept any peers stale, with short messages that honest peers carried](bugs/carried-messages-made-peers-stale.md) |
 | A2 | [One lying mate froze a member with Summaries](bugs/summaries-froze-a-member.md) |
 | A3 | [Two lying hosts stopped a follower's rotation](bugs/liars-stopped-a-followers-rotation.md) |
