@@ -87,6 +87,7 @@ func (f *follower) run(ctx context.Context) {
 		select {
 		case <-chime.Next(pollEvery):
 			f.store.look()
+		case <-f.store.fetched:
 		case tried := <-f.store.saves:
 			saving = append(saving, tried)
 		case <-flushes.C:

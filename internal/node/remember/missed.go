@@ -269,6 +269,10 @@ func (s *Store) fetch(ctx context.Context, net Network, since, gap time.Time) (d
 	if s.gaps.walked, s.gaps.rumours = gap, w.rumours; !w.blind {
 		s.gaps.filled = gap
 	}
+	select {
+	case s.fetched <- struct{}{}: // The node is not ready until that is on disk.
+	default:
+	}
 	return !w.blind && w.rumours == nil
 }
 
