@@ -4,12 +4,12 @@
 
 **How it showed.** The survivors have 6 s to be ready. In eight shortened runs they were current after about 2.5 s, and ready after 5.5 to 6.2 s.
 
-**Cause.** Since the fix of U42, `ready` waits for past listings. Members that had been stale together refused each other's first poll for up to a second, and each then waited 2.5 s to ask again, and up to a second more to save the answer.
+**Cause.** Since the fix of U42, `ready` waits for past listings. Members that had been stale together all asked at once, and refused many of each other's queries, and each then waited 2.5 s to ask again, and up to a second more to save the answer.
 
-**Fix.** A refused poll is repeated after 0.25 s, then 0.75 s, and only later every 2.5 s. What was fetched is saved at once.
+**Fix.** In a fetch's first 2.5 s, what is refused is asked again after 0.25 s. What was fetched is saved at once.
 
-**A wrong guess.** The failure's excerpts of the logs leave out `current`, so we first took the nodes to be stuck without a head.
+**A wrong guess.** The failure's excerpts of the logs leave out `current`, so we first took the nodes to be stuck without a head. We then hurried only the poll, and two of six runs were still too slow: the walk had the same wait.
 
 **Tests.** `TestAPollIsSoonRepeatedIfMembersHaveOnlyJustComeBack`.
 
-**Cost.** Two more rounds of queries where members go on refusing.
+**Cost.** Up to ten more rounds of queries where members go on refusing.

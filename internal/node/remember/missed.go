@@ -276,6 +276,11 @@ func (s *Store) fetch(ctx context.Context, net Network, since, gap time.Time) (d
 	return !w.blind && w.rumours == nil
 }
 
+// retrySoon waits a moment, if a fetch has only just begun. Members that come back together all ask at once, and so refuse some of each other's queries.
+func retrySoon(ctx context.Context, began time.Time) bool {
+	return time.Since(began) < quickRetry/2 && sleep(ctx, pollEvery/4)
+}
+
 // sleep says whether ctx outlasted it.
 func sleep(ctx context.Context, d time.Duration) bool {
 	select {

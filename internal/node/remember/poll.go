@@ -90,7 +90,7 @@ func (s *Store) pageOfLoose(q query) ([]byte, error) {
 // A member that fails is not asked again, until under half are left and others are drawn.
 // It notes nothing before walked is closed, so that a note which has a certificate comes with it.
 func (s *Store) poll(ctx context.Context, net Network, since time.Time, walked <-chan struct{}) (h hearsay, ended bool) {
-	pace, credit, retry := newPace(), maxUnbelieved, pollEvery/4
+	pace, credit, began := newPace(), maxUnbelieved, time.Now()
 	net.Draw = impatient(net.Draw)
 	for from := uint64(0); ctx.Err() == nil && len(h.rumours) <= maxRumours; {
 		var pages []page
@@ -102,9 +102,10 @@ func (s *Store) poll(ctx context.Context, net Network, since time.Time, walked <
 			}
 			_ = pace.WaitN(ctx, min(p.bytes, int(q.KiB)<<10)) // The loop sees to ctx.
 		})
-		if !heard { // Members that were stale together refuse until their next look at their lists.
-			sleep(ctx, retry)
-			retry = min(3*retry, quickRetry/2)
+		if !heard {
+			if !retrySoon(ctx, began) {
+				sleep(ctx, quickRetry/2)
+			}
 			continue
 		}
 		pacers := h.enough

@@ -48,11 +48,15 @@ type walk struct {
 func (w *walk) run(ctx context.Context, from []rules.Ref) bool {
 	w.own, w.pace = w.store.archive.reader(), newPace()
 	var awaited []rules.Ref
+	began := time.Now()
 	for w.want(from...); len(w.wanted)+len(awaited) > 0 && ctx.Err() == nil; {
 		var ref rules.Ref
 		if len(w.wanted) == 0 {
 			ref, awaited = awaited[0], awaited[1:]
 		} else if ref = w.next(); !w.needs(ref) || w.visit(ctx, ref, false) {
+			continue
+		} else if w.forGap && retrySoon(ctx, began) {
+			w.want(ref)
 			continue
 		}
 		if !w.forGap || !sleep(ctx, quickRetry/2) {
