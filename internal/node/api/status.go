@@ -109,7 +109,7 @@ func (s *server) describeLinks(status *client.Status, inForce *roster.Roster) {
 
 func (s *server) ready(*http.Request) (any, error) {
 	status := s.describe()
-	switch past := s.local.Past.Whole(time.Now()); {
+	switch past := s.local.Past.Refilled(time.Now()); {
 	case status.Epoch == 0:
 		return nil, fmt.Errorf("%w: %s", peer.ErrNoEpoch, status.Why)
 	case status.Stale:

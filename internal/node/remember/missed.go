@@ -66,6 +66,8 @@ type gaps struct {
 	foundAt, walked, filled time.Time
 	// saved is what walked was when the last flush that succeeded began.
 	saved time.Time
+	// refilled says that the store has had all on its disk since the start, and has lost no file since.
+	refilled bool
 	// rumours are those of that walk.
 	rumours []uint64
 }
@@ -196,10 +198,11 @@ func (s *Store) keepFetching(ctx context.Context, net Network) {
 			}
 			if level {
 				g.pass(epoch, doubt)
+				g.refilled = g.refilled || doubt == "" && !g.saved.Before(g.foundAt)
 			}
 		}
 		if g.lost {
-			g.lost, missed, retryAt, g.foundAt = false, 1, time.Time{}, time.Now()
+			g.lost, g.refilled, missed, retryAt, g.foundAt = false, false, 1, time.Time{}, time.Now()
 		}
 		s.lacksFrom = earliest(earliest(asked, missed), g.first())
 		isNew := g.foundAt != gap

@@ -33,6 +33,17 @@ func (s *Store) Whole(now time.Time) error {
 	return nil
 }
 
+// Refilled is Whole, but for what a running node has only missed in a cut. It has lost nothing, and its lookups say what they may lack.
+func (s *Store) Refilled(now time.Time) error {
+	err := s.Whole(now)
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if errors.Is(err, errUnfetched) && s.gaps.refilled && !s.gaps.lost {
+		return nil
+	}
+	return err
+}
+
 // Awaits returns the members that a fetch cannot reach. It comes after FetchMissed.
 func (s *Store) Awaits() []roster.ID { return s.net.Load().Unanswering() }
 
