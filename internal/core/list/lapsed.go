@@ -3,9 +3,13 @@ package list
 // A late proof must be told from the replay of one that was listed. So a member's list keeps eight bytes of each entry that has lapsed.
 
 import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // They are kept for as long as a proof is valid. But beyond LapsedEpochs, only the latest mostLapsed are.
@@ -17,6 +21,8 @@ const (
 type lapsed struct {
 	blocks []block // ascending
 	most   int
+	// salt is secret, so that nobody can make an item whose note passes for another's.
+	salt uint64
 	// The entries of the epochs before forgotten have gone, and those before fading soon will. From wholeFrom on, none has been missed.
 	forgotten, fading, wholeFrom uint64
 	// followed is the last epoch in which the list lacked nothing, and worked the last of those with a jury at work.
@@ -27,6 +33,7 @@ type lapsed struct {
 type block struct {
 	first, last uint64
 	notes       []uint64 // ascending
+	file        uint64   // of the log that has it as it is, or 0
 }
 
 // A note has the top of an item's hash, its epoch less the block's first, and its count.
@@ -37,10 +44,10 @@ const (
 )
 
 // KeepLapsed has Covered go by lapsed entries too. What is older than those that it keeps is taken to have been listed.
-func (l *List) KeepLapsed() {
+func (l *List) KeepLapsed(salt uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.lapsed = &lapsed{most: mostLapsed}
+	l.lapsed = &lapsed{most: mostLapsed, salt: salt}
 }
 
 // Follow says that the list lacks nothing now, in some epoch, and whether its juries are at work. It must keep what lapses.
@@ -93,17 +100,44 @@ func (m *lapsed) take(tables []*table, before uint64) {
 	m.blocks = slices.DeleteFunc(m.blocks, func(b block) bool { return b.last < m.forgotten })
 }
 
+func (m *lapsed) hash(item evidence.Item) uint64 {
+	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(make([]byte, 0, 96), m.salt), item...))
+	return binary.BigEndian.Uint64(sum[:]) & hashMask
+}
+
+func (m *lapsed) find(first uint64) (int, bool) {
+	return slices.BinarySearchFunc(m.blocks, first, func(b block, first uint64) int { return cmp.Compare(b.first, first) })
+}
+
+// add takes a table that has lapsed. After a restart, some do so again.
 func (m *lapsed) add(t *table) {
-	if n := len(m.blocks); n == 0 || t.epoch-m.blocks[n-1].first >= 1<<epochBits || len(m.blocks[n-1].notes) >= m.most/64 {
-		m.blocks = append(m.blocks, block{first: t.epoch})
+	more := block{first: t.epoch, last: t.epoch}
+	if after, _ := m.find(t.epoch + 1); after > 0 {
+		if b := m.blocks[after-1]; t.epoch <= b.last || t.epoch-b.first < 1<<epochBits && len(b.notes) < m.most/64 {
+			more.first = b.first
+		}
 	}
-	b := &m.blocks[len(m.blocks)-1]
-	b.last, b.notes = t.epoch, slices.Grow(b.notes, t.used)
 	for item := range t.items {
-		k := keyOf(item)
-		b.notes = append(b.notes, k.hash&hashMask|(t.epoch-b.first)<<countBits|uint64(min(t.find(k).count(), countMask)))
+		more.notes = append(more.notes, m.hash(item)|(t.epoch-more.first)<<countBits|uint64(min(t.find(keyOf(item)).count(), countMask)))
 	}
-	slices.Sort(b.notes)
+	m.merge(more)
+}
+
+// merge adds notes to the block with the same first epoch.
+func (m *lapsed) merge(more block) {
+	i, found := m.find(more.first)
+	if !found {
+		m.blocks = slices.Insert(m.blocks, i, block{first: more.first})
+	}
+	b := &m.blocks[i]
+	news := slices.DeleteFunc(more.notes, func(note uint64) bool {
+		_, had := slices.BinarySearch(b.notes, note)
+		return had
+	})
+	if b.last = max(b.last, more.last); len(news) > 0 {
+		b.notes, b.file = append(b.notes, news...), 0
+		slices.Sort(b.notes)
+	}
 }
 
 // coveredEarlier is covered for the entries that have lapsed.
@@ -114,11 +148,15 @@ func (l *List) coveredEarlier(k key, countedIn, since uint64) (count int) {
 	if since < l.lapsed.forgotten {
 		return maxCount
 	}
+	var hash uint64
 	for _, b := range slices.Backward(l.lapsed.blocks) {
 		if b.last < since {
 			break
 		}
-		for i, _ := slices.BinarySearch(b.notes, k.hash&hashMask); i < len(b.notes) && b.notes[i]&hashMask == k.hash&hashMask; i++ {
+		if hash == 0 { // Most lookups are of recent epochs, and need none.
+			hash = l.lapsed.hash(k.item)
+		}
+		for i, _ := slices.BinarySearch(b.notes, hash); i < len(b.notes) && b.notes[i]&hashMask == hash; i++ {
 			e := Entry{Item: k.item, Count: int(b.notes[i] & countMask), CountedIn: b.first + b.notes[i]&^hashMask>>countBits}
 			if e.CountedIn >= since {
 				count = max(count, l.worth(e, countedIn))

@@ -1,17 +1,21 @@
 package list
 
 import (
+	"slices"
 	"testing"
+
+	"github.com/samber/lo"
 
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 func TestWhatLapsesIsKeptForAsLongAsAProofIsValidOrThereIsRoom(t *testing.T) {
 	const most, last = 6400, rules.MaxLate + 200
 	for each, kept := range map[int]uint64{1: rules.MaxLate, 10: 600, 150: LapsedEpochs} {
 		l, never := New(), rulestest.Item(0)
-		l.KeepLapsed()
+		l.KeepLapsed(1)
 		l.lapsed.most = most
 		for epoch := uint64(1); epoch <= last; epoch++ {
 			for i := range each {
@@ -29,5 +33,38 @@ func TestWhatLapsesIsKeptForAsLongAsAProofIsValidOrThereIsRoom(t *testing.T) {
 		if gone := last - kept - 100; l.Covered(never, gone) != maxCount || !l.Sure(last-kept*3/4) || each > 1 && l.Sure(last-kept) {
 			t.Errorf("with %d entries an epoch, it is sure from epoch %d on, and has forgotten those before %d", each, l.lapsed.fading, l.lapsed.forgotten)
 		}
+	}
+}
+
+// Its log keeps five files, and it restarts in every seventh epoch with a new salt.
+func TestWhatHasLapsedOutlastsRestartsAndTheLogsFiles(t *testing.T) {
+	const last = 150
+	var l *List
+	var log []wire.Message
+	for epoch := uint64(1); epoch <= last; epoch++ {
+		if epoch%7 == 1 {
+			l = New()
+			l.KeepLapsed(epoch)
+			for _, m := range log {
+				l.ReplayLapsed(m)
+			}
+		}
+		oldest := rules.Before(epoch, 4)
+		for e := max(1, oldest); e <= epoch; e++ {
+			l.Add(Entry{Item: rulestest.Item(int(e)), Count: 4, CountedIn: e})
+		}
+		log = slices.DeleteFunc(log, func(m wire.Message) bool { return m.Epoch < oldest })
+		l.Expire(rules.Before(epoch, rules.Retain))
+		for range 10 {
+			l.SaveLapsed(oldest, epoch, func(m wire.Message) bool { log = append(log, m); return true })
+		}
+	}
+	for epoch := uint64(1); epoch <= last; epoch++ {
+		if item := rulestest.Item(int(epoch)); l.Covered(item, epoch) != 4 || l.Covered(item, epoch+2) != 0 {
+			t.Fatalf("the entry of epoch %d is misremembered", epoch)
+		}
+	}
+	if notes := lo.SumBy(l.lapsed.blocks, func(b block) int { return len(b.notes) }); notes != last-rules.Retain-1 || len(log) > 10 {
+		t.Errorf("it has %d notes, in %d records", notes, len(log))
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -230,9 +229,6 @@ func TestWhatTheSmallerSideSavesOutlastsALongCut(t *testing.T) {
 
 // One of seven misses a listing in a cut. The rest restart in turn once it has lapsed.
 func TestRestartsInACutListNoLapsedItemAgain(t *testing.T) {
-	if knownbug.Open(t, "Y23", `listed again`) {
-		return
-	}
 	w := newTown(t, 7, 10*time.Second, func(s *roster.Sizes) { s.Window.Seconds = 3600 })
 	item := w.item(evidence.Stamp)
 	w.parted = func(a, _ roster.ID) bool { return a == 0 }
