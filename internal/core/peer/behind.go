@@ -12,9 +12,19 @@ import (
 type backlog struct {
 	// behind has the peer's jurors vote for no pulse.
 	behind bool
-	// cutAt is when the peer was last cut off, and fromCut says that it has had arrears ever since. Liars can cause any others, by mailing it junk.
-	cutAt   time.Duration
-	fromCut bool
+	// cutAt is when the peer was last cut off, and lastNews the time of the newest update that it had when that began.
+	cutAt    time.Duration
+	lastNews time.Time
+	cutOff   bool
+	// fromOutage says that it has had arrears ever since, and knows of no jury that worked without it. Liars can cause any other arrears, by mailing it junk.
+	fromOutage bool
+}
+
+// notePulse takes the time of one. If that was well into the peer's cut, the rest have been answering without its mail, and its return is no reason to stop.
+func (p *Peer) notePulse(made time.Time) {
+	if made.Sub(p.lastNews) > params.Fresh && made.Before(started(p.now.Time).Add(p.cutAt)) {
+		p.fromOutage = false
+	}
 }
 
 // weighBacklog works out whether mail waits so long at the peer, to be sent and then to be listed, that it misses the deadline.
@@ -22,10 +32,13 @@ type backlog struct {
 func (p *Peer) weighBacklog() {
 	t, epoch := p.ownTerm(), p.cfg.Genesis.Epoch
 	p.behind, p.feed.Standing.Behind = false, false
-	if !p.now.Connected {
+	if !p.now.Connected && !p.cutOff {
+		p.lastNews, p.fromOutage = p.feed.Newest, true
+	}
+	if p.cutOff = !p.now.Connected; p.cutOff {
 		p.cutAt = p.now.Mono
 	}
-	if p.fromCut = p.now.Mono < p.cutAt+params.Fresh || p.fromCut && p.late.Len() > 0; !t.seated() {
+	if p.fromOutage = p.fromOutage && (p.now.Mono < p.cutAt+params.Fresh || p.late.Len() > 0); !t.seated() {
 		return
 	}
 	j := t.juror(p.now.Epoch)
@@ -35,7 +48,7 @@ func (p *Peer) weighBacklog() {
 	t.prover.OrdinaryToJury = j.Ordinary
 	t.prover.UnsentFor = t.reporter.UnsentFor()
 	unlistedFor := t.prover.Behind(p.now)
-	p.behind = p.fromCut && p.late.Len() > 0 || max(t.prover.UnsentFor, unlistedFor) >= params.Overdue(epoch)
+	p.behind = p.fromOutage && p.late.Len() > 0 || max(t.prover.UnsentFor, unlistedFor) >= params.Overdue(epoch)
 	// The others may have listed it while the peer was cut off.
 	p.feed.Standing.Behind = min(unlistedFor, p.now.Mono-p.cutAt) >= params.Deadline(epoch) && !j.StandsBy()
 }

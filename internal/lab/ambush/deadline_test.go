@@ -72,9 +72,6 @@ func TestAListingThatAPeerMissedDoesNotPutItBehind(t *testing.T) {
 
 // Two of seven come back from a cut with much mail, and two others then go down.
 func TestTheArrearsOfTwoRelaysMakeNobodyElseStale(t *testing.T) {
-	if knownbug.Open(t, "Y24", `a peer that had no fault is stale`) {
-		return
-	}
 	w := newTown(t, 7, 5*time.Second)
 	w.parted = func(a, b roster.ID) bool { return a < 2 && b >= 2 }
 	w.relink()
@@ -90,4 +87,27 @@ func TestTheArrearsOfTwoRelaysMakeNobodyElseStale(t *testing.T) {
 	if w.kill(2, 3); w.within(20*time.Second, func() bool { return w.stale(6) }) {
 		t.Error("a peer that had no fault is stale")
 	}
+}
+
+// Every relay is cut off from every other, and takes much mail. The last is a campaign.
+func TestNobodyDeniesWhatWaitsInTheArrearsOfAGeneralOutage(t *testing.T) {
+	w := newTown(t, 5, 5*time.Second)
+	item, all := w.item(evidence.Stamp), w.Roster.IDs()
+	w.parted = func(a, b roster.ID) bool { return a != b }
+	w.relink()
+	w.during(20*time.Second, func() {
+		for i := range 500 {
+			w.deliver(w.item(evidence.Stamp), all[i%len(all)])
+		}
+	})
+	w.deliver(item, all...)
+	w.run(7 * w.Genesis.Epoch)
+	w.parted = nil
+	w.relink()
+	w.await("the listing", 3*time.Minute, func() bool {
+		if w.countStale(all...) < len(all) && w.status(0).HeldBack > 5000 {
+			t.Fatalf("%v after the start the peers say %v", w.elapsed, w.verdicts(item, all...))
+		}
+		return w.flagged(item, all...)
+	})
 }
