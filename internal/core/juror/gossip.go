@@ -173,6 +173,7 @@ func (j *Juror) gather(now role.Moment) {
 			j.send(m)
 		}
 	}
+	j.requestAgain(now)
 	j.requestBacklog(now)
 	j.hedge(now)
 	j.tell()

@@ -18,6 +18,8 @@ type lobby struct {
 	firsts, recounts intake           // so that neither crowds the other out
 	candidates       map[key]*exhibit // the best of those that wait
 	offers           lately[key, offer]
+	bids             int64 // so far, by which offers age
+	reminders        flow.FIFO[reminder]
 	unrequested      flow.FIFO[point] // the offers that a proposer has had no time or room for
 	demands          lately[key, demand]
 	summoned         []*exhibit                    // the candidates that are demanded

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/juror"
@@ -14,7 +16,6 @@ import (
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/core/role/roletest"
 	"tallyfold.org/tallyfold/internal/core/route"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -468,17 +469,23 @@ func (s *stage) offerTooManyRecounts(ballotTakes time.Duration) (proposed, plann
 
 // A liar offers the same recount after an honest member, and never sends it.
 func TestALaterOfferDoesNotKeepAnEarlierOneFromBeingRequested(t *testing.T) {
-	if knownbug.Open(t, "V6", `it asks only peers \[2\]`) {
-		return
-	}
-	const honest, liar = 1, 2
+	t.Run("one liar", func(t *testing.T) { offerAfterAnHonestMember(t, 1) })
+	t.Run("many", func(t *testing.T) { offerAfterAnHonestMember(t, 60) })
+}
+
+func offerAfterAnHonestMember(t *testing.T, liars int) {
 	s := &stage{}
 	s.Begin(jury.Jurors[100], s, transcript.Verbs{})
 	proof := network.Proof(roletest.Item(1), 40, jury.Epoch)
 	s.List.Add(rules.Entry{Item: proof.Item, Count: 4, CountedIn: jury.Epoch})
 	var sent []wire.Message
-	for _, origin := range []roster.ID{honest, liar} {
-		m := network.OfferOf(proof, jury.Epoch).Along(0, origin, s.Seat.Self)
+	honest, path := roster.ID(1), 0
+	if liars > 1 {
+		path = s.Seat.Router.Place.Seat
+		honest = network.Layout.At(network.Assign(proof.Item).Home, path)
+	}
+	for _, origin := range append([]roster.ID{honest}, lo.Without(network.Roster.IDs()[2:], honest)[:liars]...) {
+		m := network.OfferOf(proof, jury.Epoch).Along(path, origin, s.Seat.Self)
 		sent = append(sent, s.j.TakeOffer(s.Now, m, rulestest.Must(network.ReadOffer(m)))...)
 	}
 	s.j.TakeProposal(s.Now, jury.Jurors[0], network.Proposal(s.Now.Wall, network.EntryOf(proof)), false)

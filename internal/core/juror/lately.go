@@ -12,13 +12,6 @@ func (l *lately[K, V]) age(now, span int64) {
 	}
 }
 
-// limit is age for a map that forgets only when it has grown.
-func (l *lately[K, V]) limit(most int) {
-	if len(l.newer) >= most {
-		l.newer, l.older = nil, l.newer
-	}
-}
-
 func (l *lately[K, V]) put(key K, value V) {
 	if l.newer == nil {
 		l.newer = make(map[K]V, len(l.older))

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -15,24 +17,74 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// An offer has the request that would bring a proof, or once that has gone, by when the proof should come.
+// An offer has the requests that would bring a proof, the latest last. Once one has gone, due is by when the proof should come.
 type offer struct {
-	request *wire.Message
-	count   int32
-	due     time.Duration
+	bids []bid
+	due  time.Duration
 }
 
-// request returns the request for a proof that has been offered, once.
+// A bid is one member's offer, on one path.
+type bid struct {
+	request wire.Message
+	count   int32
+	// keeper says that its member is this juror's in one of the item's committees. There are few of those, and no other displaces one.
+	keeper bool
+}
+
+// with returns the offer with one more bid, in the place of its member's last.
+func (o offer) with(b bid) offer {
+	const mostStrangers = 2 // A debt's member may have changed seats.
+	o.bids = slices.DeleteFunc(slices.Clone(o.bids), func(old bid) bool { return old.request.To == b.request.To && old.request.Path == b.request.Path })
+	stranger := func(b bid) bool { return !b.keeper }
+	if o.bids = append(o.bids, b); lo.CountBy(o.bids, stranger) > mostStrangers {
+		o.bids = lo.DropByIndex(o.bids, slices.IndexFunc(o.bids, stranger))
+	}
+	return o
+}
+
+func (j *Juror) fromKeeper(m wire.Message, item evidence.Item) bool {
+	layout := j.seat.Rules.Layout
+	committee := layout.PlaceOf(m.Origin).Committee
+	_, keeps := j.seat.Rules.Assign(item).Choice(committee)
+	return keeps && layout.At(committee, m.Path) == m.Origin && slices.Contains(j.seat.Router.Serves, m.Path)
+}
+
+// A reminder is for a proof that one member has been asked for, while others offer it too.
+type reminder struct {
+	point
+	at time.Duration
+}
+
+// request asks the last to offer a proof for it, once. If that one sends nothing, requestAgain asks the rest.
 func (j *Juror) request(now role.Moment, p point) []wire.Message {
 	o, _ := j.offers.get(p.key)
-	if o.request == nil || o.count < p.count {
+	last, i, found := lo.FindLastIndexOf(o.bids, func(b bid) bool { return b.count >= p.count })
+	if !found {
 		return nil
 	}
 	if o.due == 0 || o.due+params.BallotLife < now.Mono { // Or a liar's offers could keep it waiting.
 		o.due = now.Mono + time.Duration(1+j.seat.Sizes().Hops)*trip(now)
+		j.reminders.Push(reminder{p, o.due})
 	}
-	j.offers.put(p.key, offer{due: o.due})
-	return []wire.Message{*o.request}
+	j.offers.put(p.key, offer{lo.DropByIndex(o.bids, i), o.due})
+	return []wire.Message{last.request}
+}
+
+// requestAgain asks all who offer news of an item whose proof is overdue.
+func (j *Juror) requestAgain(now role.Moment) {
+	for j.reminders.Len() > 0 && now.Mono >= j.reminders.Front().at+trip(now) {
+		p := j.reminders.Pop().point
+		o, _ := j.offers.get(p.key)
+		if waiting := j.candidates[p.key]; len(o.bids) == 0 || j.knows(p) || waiting != nil && waiting.count >= p.count {
+			continue
+		}
+		j.offers.put(p.key, offer{due: o.due})
+		for _, b := range o.bids {
+			if p.count = b.count; !j.knows(p) {
+				j.send(b.request)
+			}
+		}
+	}
 }
 
 // TakeOffer notes an offered proof that would be news, and returns a request if the juror needs it now.
@@ -59,15 +111,16 @@ func (j *Juror) TakeOffer(now role.Moment, m wire.Message, o rules.Offer) (out [
 	default:
 		request := wire.Message{Kind: wire.Request, Period: m.Period, Body: body, Loud: m.Loud}.Along(m.Path, j.seat.Self, m.Origin)
 		last, _ := j.offers.get(p.key)
-		j.offers.put(p.key, offer{&request, p.count, last.due})
-		j.offers.limit(params.MaxOffers)
+		j.offers.put(p.key, last.with(bid{request, p.count, j.fromKeeper(m, o.Item)}))
+		j.bids++
+		j.offers.age(j.bids, 2*params.MaxOffers)
 		plain := (j.records[p.key].listed == 0 || !now.Pressed && j.crosses(o.Entry)) && in.ration.Ordinary(now.Mono, price)
 		unheard := o.Choice && !now.Pressed && in.ration.Quiet(now.Mono, price) // It is a second try, so perhaps no proposer has it.
 		early := plain || !j.stuck && !j.swamped(now) && (j.linked || unheard)
 		if j.demanded(now, p.key) || early && in.queue.WouldKeep(price, p.lot(), waitingBytes(len(holders)*evidence.Bytes)) {
 			return j.request(now, p)
 		}
-		if j.linked && last.request == nil && !m.Loud && j.unrequested.Len() < params.MaxOffers {
+		if j.linked && len(last.bids) == 0 && !m.Loud && j.unrequested.Len() < params.MaxOffers {
 			j.unrequested.Push(p)
 		}
 	}
