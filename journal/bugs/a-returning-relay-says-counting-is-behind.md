@@ -1,14 +1,15 @@
-# A relay that returns with a backlog says that counting is behind (L133)
+# A relay that returned with a backlog was stale, and its items were listed twice (L133)
 
-**Found by** a model that ran the promise check, and had not written the node. It is open.
+**Found by** a model that ran the promise check, and had not written the node.
 
-**How it showed.** In `contrib/promise-check/check.py --seed 1 --scenes late_mail`, on cores that were 66% busy. After a cut of 67 s, the two relays that had not restarted were stale for 18 s, and all others current. That broke `available`, `listed`, `count` and `renews`.
-Nine of their items, listed by renewals in epoch 9, were listed again in epoch 11 with the same count. That broke `lapses`.
+**How it showed.** In `contrib/promise-check/check.py --seed 1 --scenes late_mail`, on cores that were 66% busy. After a cut of 67 s, the two relays that had not restarted were stale for 18 s, which [had a cause of its own](a-missed-listing-put-a-peer-behind.md).
+Nine of their items were listed in epoch 9, and again in epoch 11 with the same count. That broke `lapses`, and did so for eight items in a later run.
 
-**Cause.** Not proven. `Prover.Behind` counts the time for which its peer was cut off. The cause of the second listings is unknown.
+**Cause.** A late report has two ways to its committee. Mates fetch it from the relay's window at the heal, and the relay renews it when its turn in the arrears comes. Provers took the renewal for a new copy.
 
-**Tried.** In `weighBacklog`, cap that time at the time since `cutAt`. In one run no node was then stale for too long, and one item was listed twice. But those cores were only 40% busy, and the rule applies only to a machine that is pressed or holds mail back.
+**Fix.** If all of an item's fresh reports are renewals, a prover goes on only if it can raise what has been listed since the last real delivery.
+Jurors do not enforce that. A holder that wants an item listed again need only mail it to itself.
 
-**Test.** Only that scene, which CI does not run.
+**Test.** `TestARenewalListsNothingThatHasBeenListedWithItsReport` (internal/lab/ambush).
 
-**Since then,** the time spent stale [has been fixed](a-missed-listing-put-a-peer-behind.md). The second listing remains.
+**Cost.** A prover looks each new item up among the lapsed entries, and reads a report or two if it is there.

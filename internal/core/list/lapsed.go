@@ -140,13 +140,17 @@ func (m *lapsed) merge(more block) {
 	}
 }
 
+// hasForgotten says whether some of the lapsed entries that matter to an epoch have gone.
+func (l *List) hasForgotten(countedIn uint64) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.lapsed != nil && firstCovering(countedIn) < l.lapsed.forgotten
+}
+
 // coveredEarlier is covered for the entries that have lapsed.
 func (l *List) coveredEarlier(k key, countedIn, since uint64) (count int) {
 	if l.lapsed == nil {
 		return 0
-	}
-	if since < l.lapsed.forgotten {
-		return maxCount
 	}
 	var hash uint64
 	for _, b := range slices.Backward(l.lapsed.blocks) {

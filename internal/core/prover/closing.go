@@ -90,7 +90,7 @@ func (p *Prover) close(g role.Growth) (work int) {
 
 // owing returns the highest proof of an item for an epoch, if that would add to the list, and how many holders it looked at.
 func (p *Prover) owing(g role.Growth) (owed plan, looked int) {
-	holders, sources := p.provable(p.tally, g.Item, g.Epoch)
+	holders, sources := p.worthProving(p.tally, g.Item, g.Epoch)
 	if need, _ := p.seat.Rules.Least(g.Epoch); len(holders) >= need {
 		if highest, adds := p.planHighest(g.Item, g.Epoch, holders, sources, true); adds {
 			owed = highest

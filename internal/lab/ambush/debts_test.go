@@ -244,3 +244,28 @@ func TestRestartsInACutListNoLapsedItemAgain(t *testing.T) {
 		t.Error("the item is listed again, with no new copy")
 	}
 }
+
+// A relay takes much mail in a cut, and then the copy that completes a campaign. Its mates fetch that copy at the heal, epochs before it is renewed.
+func TestARenewalListsNothingThatHasBeenListedWithItsReport(t *testing.T) {
+	w := newTown(t, 7, 5*time.Second, func(s *roster.Sizes) { s.Window.Seconds = 3600 })
+	item := w.item(evidence.Stamp)
+	w.parted = func(a, _ roster.ID) bool { return a == 0 }
+	w.relink()
+	w.during(25*time.Second, func() {
+		for range 50 {
+			w.deliver(w.item(evidence.Stamp), 0)
+		}
+	})
+	w.run(3 * w.Genesis.Epoch)
+	w.deliver(item, 0, 1, 2, 3)
+	w.run(6 * w.Genesis.Epoch)
+	w.parted = nil
+	w.relink()
+	var first rules.Entry
+	w.await("the listing", time.Minute, func() (listed bool) { first, listed = w.peers[6].List().Lookup(item); return listed })
+	w.during(10*w.Genesis.Epoch, func() {
+		if e, _ := w.peers[6].List().Lookup(item); e.CountedIn > first.CountedIn+1 {
+			t.Fatalf("it was listed in epoch %d, and again in epoch %d with no new copy", first.CountedIn, e.CountedIn)
+		}
+	})
+}
