@@ -12,4 +12,4 @@ To keep just the last few would let as many liars displace the honest one.
 
 **Test.** `TestALaterOfferDoesNotKeepAnEarlierOneFromBeingRequested` (internal/core/juror), with one liar and with 60.
 
-**Cost.** A proof that is only slow can come twice.
+**Cost.** A proof that is only slow can come twice. So a pressed juror still asks only one member, and then its mates and the proposer. When it asked all, counts on the simulator's full machine were in time for 3,882 answers, against 4,922.

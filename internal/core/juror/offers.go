@@ -49,10 +49,11 @@ func (j *Juror) fromKeeper(m wire.Message, item evidence.Item) bool {
 	return keeps && layout.At(committee, m.Path) == m.Origin && slices.Contains(j.seat.Router.Serves, m.Path)
 }
 
-// A reminder is for a proof that one member has been asked for, while others offer it too.
+// A reminder has the other bids for a proof that one member has been asked for.
 type reminder struct {
 	point
-	at time.Duration
+	bids []bid
+	at   time.Duration
 }
 
 // request asks the last to offer a proof for it, once. If that one sends nothing, requestAgain asks the rest.
@@ -62,25 +63,25 @@ func (j *Juror) request(now role.Moment, p point) []wire.Message {
 	if !found {
 		return nil
 	}
+	due := now.Mono + time.Duration(1+j.seat.Sizes().Hops)*trip(now)
 	if o.due == 0 || o.due+params.BallotLife < now.Mono { // Or a liar's offers could keep it waiting.
-		o.due = now.Mono + time.Duration(1+j.seat.Sizes().Hops)*trip(now)
-		j.reminders.Push(reminder{p, o.due})
+		o.due = due
 	}
-	j.offers.put(p.key, offer{lo.DropByIndex(o.bids, i), o.due})
+	if j.offers.put(p.key, offer{due: o.due}); len(o.bids) > 1 {
+		j.reminders.Push(reminder{p, lo.DropByIndex(o.bids, i), due + trip(now)})
+	}
 	return []wire.Message{last.request}
 }
 
-// requestAgain asks all who offer news of an item whose proof is overdue.
+// requestAgain asks the others who offered a proof that is overdue. On a full line or machine most are only slow, and second copies would make them slower.
 func (j *Juror) requestAgain(now role.Moment) {
-	for j.reminders.Len() > 0 && now.Mono >= j.reminders.Front().at+trip(now) {
-		p := j.reminders.Pop().point
-		o, _ := j.offers.get(p.key)
-		if waiting := j.candidates[p.key]; len(o.bids) == 0 || j.knows(p) || waiting != nil && waiting.count >= p.count {
+	for j.reminders.Len() > 0 && now.Mono >= j.reminders.Front().at {
+		r := j.reminders.Pop()
+		if waiting := j.candidates[r.key]; now.Pressed || waiting != nil && waiting.count >= r.count {
 			continue
 		}
-		j.offers.put(p.key, offer{due: o.due})
-		for _, b := range o.bids {
-			if p.count = b.count; !j.knows(p) {
+		for _, b := range r.bids {
+			if !j.knows(point{key: r.key, count: min(b.count, r.count)}) {
 				j.send(b.request)
 			}
 		}
