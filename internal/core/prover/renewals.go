@@ -13,7 +13,8 @@ import (
 // worthProving is provable, but gives no holders whose proof would only repeat a listing.
 func (p *Prover) worthProving(from Source, item evidence.Item, countedIn uint64) (holders []member.Holder, sources int) {
 	holders, sources = p.provable(from, item, countedIn)
-	if len(holders) < p.seat.Sizes().Need || p.list.Covered(item, countedIn) > 0 || p.list.Had(item, rules.Before(countedIn, p.seat.Rules.Reach())) == 0 {
+	reach := p.seat.Rules.Reach() // With no window, no renewal is in a proof.
+	if reach < rules.Hold || len(holders) < p.seat.Sizes().Need || p.list.Covered(item, countedIn) > 0 || p.list.Had(item, rules.Before(countedIn, reach)) == 0 {
 		return holders, sources
 	}
 	if last, past := p.lastCopy(from, item, countedIn, holders); past {
