@@ -23,3 +23,11 @@ func (t Time) LeaptSince(earlier Time) bool {
 	byWall := t.Wall.Round(0).Sub(earlier.Wall) // Round drops Go's own monotonic reading.
 	return !earlier.Wall.IsZero() && byWall > t.Mono-earlier.Mono+Skew
 }
+
+// Boot ties the Mono of one process to those of the machine's others.
+type Boot struct {
+	// ID is another after each reboot, or empty if there is no telling.
+	ID string
+	// Uptime is how long the machine had run when Mono was 0.
+	Uptime time.Duration
+}

@@ -28,6 +28,9 @@ func (*Follower) TickGoesFirst(int) bool { return false }
 // HasRoom is always so, since nothing is kept.
 func (*Follower) HasRoom(clock.Time, []evidence.Item) bool { return true }
 
+// SureOfClock is always so, since nothing is dated.
+func (*Follower) SureOfClock(clock.Time) bool { return true }
+
 // ScreenUnread refuses nothing.
 func (*Follower) ScreenUnread(clock.Time, int) error { return nil }
 

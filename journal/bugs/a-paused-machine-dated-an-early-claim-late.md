@@ -1,6 +1,6 @@
 # A claim taken just after a start is dated late, if the machine is then paused (K40): open
 
-**Test:** `TestAClaimTakenBeforeAMachineIsPausedCountsInNoLaterEpoch`, in `internal/lab/ambush`, is **expected to fail**.
+[Since narrowed](a-claim-was-confirmed-without-a-date.md) to claims that were never confirmed.
 
 **How it showed.** A run of the promise check during which the machine stood still for 24 s broke `once`, and its record was lost. We blamed the leap of the wall clock, and tried to have it again:
 

@@ -1,6 +1,6 @@
 # A claim taken at a start, under a wrong clock, never counted (K3)
 
-**Narrowed.** `TestAClaimTakenUnderASlowClockOnAnEmptyDiskOutlivesCrashes` is expected to fail.
+**Narrowed** as below, and [then fixed](a-claim-was-confirmed-without-a-date.md).
 
 **Tests:** `TestAClaimTakenAtAStartWithAWrongClockCounts`, `TestAClaimTakenAtAStartCountsInItsOwnEpochAlone`, `TestAnUndatedClaimOutlivesACrash`, `TestAnUndatedClaimIsPending`,
 `TestAClaimTakenUnderASlowClockOutlivesCrashes`, `TestAnUndatedClaimExpiresWhileItsHolderIsDown`, `TestAClaimCountsThoughAWrongClockIsNeverCompared` and `TestAClaimCountsThoughTheClockIsNeverCompared` in `internal/lab/ambush`; `TestClaimsAreKeptByANodeWithNoEpoch` in `e2e/outside`.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
@@ -32,6 +34,7 @@ type undated struct {
 	aloneAt time.Duration
 	// doubted has the claims that were signed by a clock that had not been compared, with its readings as each came. If it is set, they are signed again.
 	doubted flow.FIFO[undatedClaim]
+	checked checkedClock
 }
 
 type holding struct {
@@ -41,18 +44,20 @@ type holding struct {
 
 type undatedClaim struct {
 	holding
-	// wall and mono are the clocks' readings. For one from before this start, mono follows from wall.
+	// wall and mono are the clocks' readings. For one from before a reboot, mono follows from wall.
 	wall     time.Time
 	mono     time.Duration
-	replayed bool
+	rebooted bool
+	// sure says that the peer was sure of its clock, so that wall is the date.
+	sure bool
 	// notBefore is wall, or the time of the newest update that the peer had if that shows its clock to be slow. The claim is in that epoch's file.
 	notBefore time.Time
 }
 
 // claim returns one that the peer is given now.
 func (p *Peer) claim(item evidence.Item, came clock.Time) undatedClaim {
-	c := undatedClaim{wall: came.Wall, mono: came.Mono, notBefore: came.Wall}
-	if p.feed.Newest.After(p.now.Wall.Add(2 * clock.Skew)) {
+	c := undatedClaim{wall: came.Wall, mono: came.Mono, notBefore: came.Wall, sure: p.SureOfClock(came)}
+	if !c.sure && p.feed.Newest.After(p.now.Wall.Add(2 * clock.Skew)) {
 		c.notBefore = p.feed.Newest.Add(came.Mono - p.now.Mono)
 	}
 	c.holding = holding{item, p.cfg.Genesis.EpochAt(c.notBefore)}
@@ -77,6 +82,8 @@ func (p *Peer) spoolUndated(item evidence.Item, came clock.Time) error {
 	return p.admit(func() bool {
 		body := binary.AppendUvarint(item.Pack(nil), uint64(c.wall.UnixMilli()))
 		body = binary.AppendUvarint(body, uint64(c.notBefore.UnixMilli()))
+		body = wire.AppendSized(append(body, lo.Ternary[byte](c.sure, 1, 0)), []byte(p.cfg.Boot.ID))
+		body = binary.AppendUvarint(body, uint64(p.cfg.Boot.Uptime+c.mono))
 		_, ok := p.disk.Append(wire.Message{Kind: wire.Observation, Period: wire.Period{Epoch: c.epoch}, Body: body})
 		if ok {
 			p.undated.add(c)
@@ -111,9 +118,21 @@ func (p *Peer) replayUndated(m wire.Message) {
 		delete(u.files, m.Epoch)
 		return
 	}
-	item, wall, notBefore := evidence.ReadItem(in), time.UnixMilli(int64(in.Uint64())), time.UnixMilli(int64(in.Uint64()))
+	readTime := func() time.Time { return time.UnixMilli(int64(in.Uint64())) }
+	if m.Body[0] == clockMark {
+		in.Byte()
+		u.checked.booted = readTime()
+		return
+	}
+	c := undatedClaim{holding: holding{evidence.ReadItem(in), m.Epoch}, wall: readTime(), notBefore: readTime(), rebooted: true}
+	if c.mono = p.now.Mono - max(0, p.now.Wall.Sub(c.wall)); in.More() {
+		c.sure = in.Byte() == 1
+		if boot, uptime := string(in.Sized()), time.Duration(in.Uint64()); boot != "" && boot == p.cfg.Boot.ID {
+			c.mono, c.rebooted = uptime-p.cfg.Boot.Uptime, false
+		}
+	}
 	if in.Err() == nil {
-		u.add(undatedClaim{holding{item, m.Epoch}, wall, p.now.Mono - max(0, p.now.Wall.Sub(wall)), true, notBefore})
+		u.add(c)
 	}
 }
 
@@ -123,6 +142,7 @@ func (p *Peer) dateClaims() {
 	if p.survey.Heard == 0 {
 		u.aloneAt = p.now.Mono
 	}
+	p.noteClock()
 	p.redateClaims()
 	for u.waiting.Len() > 0 && p.aged(*u.waiting.Front(), rules.Window) {
 		u.closed.Push(u.waiting.Pop())
@@ -160,7 +180,7 @@ func (p *Peer) redateClaims() {
 
 // doubt notes a claim that has been signed with a date, unless the neighbours have borne that out.
 func (p *Peer) doubt(item evidence.Item, date time.Time) {
-	if !p.survey.Compared() {
+	if !p.survey.Compared() && !p.SureOfClock(p.now.Time) {
 		p.undated.doubted.Push(undatedClaim{holding: holding{item: item}, wall: date, mono: p.now.Mono - p.now.Wall.Sub(date)})
 	}
 }
@@ -172,11 +192,14 @@ func (p *Peer) aged(c undatedClaim, epochs time.Duration) bool {
 
 // dateOf returns when a claim came, by the clock as it is now.
 func (p *Peer) dateOf(c undatedClaim) time.Time {
+	if c.sure {
+		return c.wall
+	}
 	date := p.now.Wall.Add(c.mono - p.now.Mono)
-	if !c.replayed {
+	if !c.rebooted {
 		return date
 	}
-	// Across a restart there is no telling which of two clocks was wrong, so a date that could be right stands.
+	// Across a reboot there is no telling which of two clocks was wrong, so a date that could be right stands.
 	wasSlow := c.notBefore.After(c.wall)
 	if (!wasSlow || date.Before(c.notBefore)) && p.now.Open(c.epoch) && !c.notBefore.After(p.now.Wall) {
 		return c.notBefore
@@ -201,7 +224,9 @@ func (p *Peer) sign(c undatedClaim) bool {
 			return false
 		}
 	}
-	p.doubt(c.item, date)
+	if !c.sure {
+		p.doubt(c.item, date)
+	}
 	return true
 }
 

@@ -34,12 +34,22 @@ func TestAMachineThatIsResumedDeniesNothingThatWasListedMeanwhile(t *testing.T) 
 
 // A node that has heard nobody since its start takes a claim. Its machine is then paused, and its wall clock is set as it resumes.
 func TestAClaimTakenBeforeAMachineIsPausedCountsInNoLaterEpoch(t *testing.T) {
+	pauseAfterAClaim(t, false)
+}
+
+// After a reboot, that looks just like a slow clock being set. The claim is not confirmed, but is kept for a milter that will not send it again.
+func TestAClaimTakenBetweenARebootAndAPauseCountsInNoLaterEpoch(t *testing.T) {
 	if knownbug.Open(t, "K40", `the holders of epoch 3 are \[0\]`) {
 		return
 	}
+	pauseAfterAClaim(t, true)
+}
+
+func pauseAfterAClaim(t *testing.T, rebooted bool) {
 	const holder, pause = 0, 45 * time.Second
 	w := newTown(t, 9, 20*time.Second)
 	item := w.claimAt(0)
+	w.peers[holder].rebooted = rebooted
 	w.restart(holder)
 	w.deliver(item, holder)
 	paused := w.peers[holder]

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -129,11 +128,8 @@ func TestAClaimTakenUnderASlowClockOutlivesCrashes(t *testing.T) {
 	crashUnderASlowClock(t, (*world).restart)
 }
 
-// With an empty disk nothing does. The holder's state is that of one whose clock was right, and which was then down for six epochs.
+// With an empty disk only the machine's uptime does.
 func TestAClaimTakenUnderASlowClockOnAnEmptyDiskOutlivesCrashes(t *testing.T) {
-	if knownbug.Open(t, "K3", `honest, running holders is not listed after two epochs`) {
-		return
-	}
 	crashUnderASlowClock(t, (*world).wipe)
 }
 
@@ -152,6 +148,45 @@ func crashUnderASlowClock(t *testing.T, start func(*world, ...roster.ID)) {
 	others := span(1, roster.ID(w.Roster.Sizes.Need))
 	w.deliver(item, others...)
 	w.wantListed(item, 6, 1+len(others))
+}
+
+// After a reboot nothing does, so the relay must be told to send it again.
+func TestAClaimThatIsConfirmedUnderASlowClockOutlivesReboots(t *testing.T) {
+	const holder, slow = 0, 6 * 20 * time.Second
+	w := newTown(t, 7, 20*time.Second)
+	item, p, confirmed := w.claimAt(0), w.peers[holder], false
+	offer := func() bool {
+		if !confirmed {
+			w.deliver(item, holder)
+			p.log.Sync()
+			confirmed = p.SureOfClock(w.now(holder))
+		}
+		return confirmed
+	}
+	w.run(slow)
+	p.ahead, p.rebooted = -slow, true
+	w.wipe(holder)
+	offer()
+	p.ahead = 0
+	w.restart(holder)
+	w.await("the holder to confirm the claim", 2*time.Second, offer)
+	w.restart(holder)
+	others := span(1, roster.ID(w.Roster.Sizes.Need))
+	w.deliver(item, others...)
+	w.wantListed(item, 6, 1+len(others))
+}
+
+func TestAPeerStaysSureOfItsClockThroughRestartsInACutUnlessThatIsSet(t *testing.T) {
+	const holder = 0
+	w := newTown(t, 7, 20*time.Second)
+	w.parted = func(a, _ roster.ID) bool { return a == holder }
+	for _, ahead := range []time.Duration{0, 0, 5 * time.Second} {
+		w.run(8 * w.Genesis.Epoch)
+		w.peers[holder].ahead = ahead
+		if w.restart(holder); w.peers[holder].SureOfClock(w.now(holder)) != (ahead == 0) {
+			t.Fatalf("in epoch %d it misjudges a clock that is %v fast", w.epoch(), ahead)
+		}
+	}
 }
 
 // The clock was right. A claim whose epochs have passed must not count in later ones.

@@ -119,6 +119,9 @@ func (w *world) launch(p *node) {
 		Restored: p.restored, Rebooted: p.rebooted, Wiped: p.markShowsWipe, TrustDisk: w.trustDisks, Intact: !p.restored && !p.booted,
 		FirstStart: p.starts == 1 && !p.booted, Seed: [32]byte{byte(p.id), p.starts, p.backup},
 	}
+	if !p.rebooted && !p.booted {
+		cfg.Boot = clock.Boot{ID: "first", Uptime: time.Hour + w.elapsed}
+	}
 	if w.summed != nil {
 		cfg.Summed = func(_ rules.Update, summaries []rules.Summary) { w.summed(p.id, summaries) }
 	}

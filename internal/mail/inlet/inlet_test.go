@@ -25,6 +25,7 @@ type fakeNode struct {
 	mu       sync.Mutex
 	standing peer.Standing
 	now      clock.Time
+	unsure   bool
 	refusal  error
 	// follows has it discard sightings, as a follower does.
 	follows  bool
@@ -54,6 +55,8 @@ type machine struct{ *fakeNode }
 func (m machine) Standing() peer.Standing { return m.standing }
 
 func (m machine) Screen(clock.Time, []evidence.Item, int) error { return nil }
+
+func (m machine) SureOfClock(clock.Time) bool { return !m.unsure }
 
 func (m machine) Claim(now clock.Time, item evidence.Item, waited time.Duration) (uint64, error) {
 	if m.refusal != nil || m.follows {
@@ -180,6 +183,21 @@ func TestEverySightingReachesAPeerWhoseClockIsWrong(t *testing.T) {
 	}
 	if err := <-saved; err == nil {
 		t.Error("one that is not on disk is called saved")
+	}
+}
+
+func TestASightingWithNoDateIsKeptAndNotCalledSaved(t *testing.T) {
+	in, n := newInlet()
+	n.unsure = true
+	saved := make(chan error)
+	if err := in.Save([]evidence.Item{item(1), item(2)}, 0, func(err error) { saved <- err }); err != nil {
+		t.Fatal(err)
+	}
+	if !in.handOver() || len(n.observed) != 2 {
+		t.Fatalf("the peer was given %v", n.observed)
+	}
+	if err := <-saved; err != peer.ErrUndated {
+		t.Errorf("the outcome is %v", err)
 	}
 }
 

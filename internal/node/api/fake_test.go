@@ -154,6 +154,8 @@ func (m machine) HasRoom(clock.Time, []evidence.Item) bool { return true }
 
 func (m machine) Expect(clock.Time, []evidence.Report) {}
 
+func (m machine) SureOfClock(clock.Time) bool { return true }
+
 func (m machine) Hasten(evidence.Item) {}
 
 func (m machine) Claim(now clock.Time, item evidence.Item, waited time.Duration) (uint64, error) {

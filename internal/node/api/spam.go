@@ -36,14 +36,10 @@ func (s *server) reportSpam(r *http.Request) (any, error) {
 		return receipt, nil
 	}
 	sightings := s.sightingsOf(slices.Concat(judge.Observations(s.node.Policy().Schemes, keys)))
-	mark, err := s.submit(sightings, client.WaitDisk)
-	if err != nil {
+	if err := s.confirm(r.Context(), sightings, client.WaitDisk); err != nil {
 		return nil, err
 	}
 	if err := whyNoneCounts(sightings); err != nil {
-		return nil, err
-	}
-	if err := s.awaitDisk(r.Context(), mark); err != nil {
 		return nil, err
 	}
 	s.local.Mail.CountSpamReport()
