@@ -14,6 +14,6 @@
 
 **Tests.** `TestFormerMembersAloneListNothingByOverdueClaims`, `TestALateVersionVoidsNoSavedReport` (internal/lab/ambush), `TestAnOverdueReportIsNotFiledAndLingersNoLongerThanABackdatedOne` (internal/rules).
 
-**Cost.** A change of protocol. A key that has left can stand in tallies for two windows, where it was one; in proofs too, if any claims are trusted. Without a window nothing has changed, and a retired source's stamps are still void.
+**Cost.** A change of protocol. A key that has left can stand in tallies for two windows, where it was one; in proofs too, if any claims are trusted. A retired source's stamps are still void.
 
-**Expected to fail,** for what remains: `TestALateVersionVoidsNoSavedReportWhereThereIsNoWindow`.
+**With no window** the bug stayed at first. The old committees still had the reports, but the asker left out any whose key the new version had ended. It no longer does, so a former key can stand in tallies for as long as those committees serve. The test is `TestALateVersionVoidsNoSavedReportWhereThereIsNoWindow`.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -113,9 +112,6 @@ func TestFormerMembersAloneListNothingByOverdueClaims(t *testing.T) {
 }
 
 func TestALateVersionVoidsNoSavedReportWhereThereIsNoWindow(t *testing.T) {
-	if knownbug.Open(t, "O8", `report was saved, and the holders of epoch 3 are \[\]`) {
-		return
-	}
 	w := newTown(t, 7, 20*time.Second)
 	w.runInto(3, time.Second)
 	item := w.item(evidence.Claim)
