@@ -24,7 +24,7 @@ The trial patch took every restart for a restore. With the memo only a reboot is
 After all members are restored they are stale for a window. The node's unit no longer has `RemoveIPC`.
 
 **What is left.** P5: if all keepers are rebooted from snapshots, every byte is as after a power cut in a network that never had the report. The only safe answer would be a week of stale tallies after each power cut.
-H16: a new version mixes the committees, and those that lacked the past get it from their new mates. Having holders keep their own reports on the shelves would save those, but the partners' sums would then never agree; that was not tried.
+H16: a new version [ended the doubt](a-new-version-hid-a-loss.md).
 A network of version 1 whose members all lose their marks with their data also takes itself for new. At first so did one that had its marks, or was under version 2 (J24, found by a model that attacked the fix; `ambush.TestMembersThatAreAllWipedAreNoNewNetwork`).
 
 **Tests.** `ambush.TestBackupsFromBeforeAVersionSignNoLowCountUnderIt` and `TestAHomeThatAllComesBackFromSnapshotsSignsNoLowCount`; those in `core/window/whole_test.go`; `mark.TestTheWindowsFilesAreMarkedToo` and `TestASnapshotIsNoticedUnlessTheMachineWasRebooted`; `health.TestAWaitNamesWhomItIsFor`.

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"maps"
 	"time"
 
 	"github.com/samber/lo"
@@ -58,15 +59,21 @@ func (k *Keeper) inheritPast(now role.Moment) {
 	mates, others := k.partners[:len(k.seat.Router.Mates)], k.partners[len(k.seat.Router.Mates):]
 	if previous := k.seat.Rules.Previous; previous != nil && k.seat.Self >= previous.NextID {
 		mates = k.partners
+	} else if now.Epoch < k.seat.Rules.Roster.FromEpoch { // These mates have the past of other items than it still signs for.
+		return
 	}
 	if lo.SomeBy(mates, gave) || len(others) > 0 && lo.EveryBy(others, gave) || k.store.hasPast(k.store.oldest) {
 		k.store.MarkWhole()
+		maps.Copy(k.store.losses, k.believed)
 	}
 }
 
 // HasAll says whether the keeper has all of an item's saved reports that count in an epoch, but for those that are still fresh.
 // Being level with mates that are as empty as it is shows nothing. Then the reports can have come only from the item's twin.
 func (k *Keeper) HasAll(item evidence.Item, epoch uint64) bool {
+	if k.lostEarlier(item, epoch) {
+		return false
+	}
 	if k.store.hasPast(epoch) {
 		return true
 	}

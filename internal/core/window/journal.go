@@ -19,10 +19,11 @@ import (
 const (
 	askForm = iota
 	pageForm
-	keptForm  // reports
-	shedForm  // reports that have been handed over
-	wholeForm // the peer is whole; then levelIn
-	lostForm  // it is not
+	keptForm   // reports
+	shedForm   // reports that have been handed over
+	wholeForm  // the peer is whole; then levelIn
+	lostForm   // it is not
+	lossesForm // after either note
 )
 
 const (
@@ -50,20 +51,25 @@ type journal struct {
 	lostIn uint64
 	// levelIn has, by version, the last epoch in which its keeper was level with enough partners.
 	levelIn map[uint64]uint64
+	losses  losses
 	// unlogged has the shelves that must be logged again, and how many of each one's entries.
 	unlogged map[*shelf]int
 }
 
 // New returns an empty store, for a window of so many epochs.
 func New(g *genesis.Genesis, disk *store.Disk, reach uint64) *Store {
-	return &Store{genesis: g, journal: journal{disk: disk, lostIn: blank, levelIn: map[uint64]uint64{}, unlogged: map[*shelf]int{}}, reach: reach}
+	return &Store{genesis: g, journal: journal{disk: disk, lostIn: blank, losses: losses{}, levelIn: map[uint64]uint64{}, unlogged: map[*shelf]int{}}, reach: reach}
 }
 
 // Replay takes a wire.Window from the log.
 func (s *Store) Replay(m wire.Message) {
 	in := wire.NewReader(m.Body)
 	form := in.Byte()
+	if form == lossesForm {
+		s.losses = unpackLosses(in.Rest())
+	}
 	if form == wholeForm || form == lostForm {
+		clear(s.losses)
 		s.whole, s.notedIn = form == wholeForm, m.Epoch
 		for clear(s.levelIn); in.More(); {
 			version, epoch := in.Uint64(), in.Uint64()
@@ -130,6 +136,10 @@ func (s *Store) note(file uint64) {
 	}
 	if s.write(form, file, nil, append(s.levels(), noVersion, s.lostIn)...) {
 		s.notedIn, s.outdated = file, false
+	}
+	if len(s.losses) > 0 {
+		_, written := s.disk.Append(wire.Message{Kind: wire.Window, Period: wire.Period{Epoch: file}, Body: append([]byte{lossesForm}, s.losses.pack()...)})
+		s.outdated = s.outdated || !written
 	}
 }
 

@@ -46,6 +46,8 @@ type Keeper struct {
 	roundAt          time.Duration
 	roundIn, levelIn uint64
 	shedding         place
+	believed         losses // under other versions
+	unweighed        bool   // a page has come since
 	// Refused counts the reports for which there was no room.
 	Refused uint64
 	out     role.Output
@@ -88,6 +90,7 @@ func (k *Keeper) Tick(now role.Moment, heard func(roster.ID) bool, alone bool) r
 			k.out.Send(ask)
 		}
 	}
+	k.weighLosses(now)
 	k.judgeCatchUp(now, heard)
 	if alone && k.seat.Rules.Layout.Committees() > rules.Keepers {
 		k.shed(now)
@@ -105,8 +108,16 @@ func (k *Keeper) Tick(now role.Moment, heard func(roster.ID) bool, alone bool) r
 
 // retired says that the next version's keeper does the asking now.
 func (k *Keeper) retired(now role.Moment) bool {
+	return k.caughtUp && k.succeededBy(now.Epoch+1)
+}
+
+func (k *Keeper) succeededBy(epoch uint64) bool {
 	later := k.seat.Rules.Later
-	return k.caughtUp && len(later) > 0 && later[0].FromEpoch <= now.Epoch+1
+	return len(later) > 0 && later[0].FromEpoch <= epoch
+}
+
+func (k *Keeper) inForce(now role.Moment) bool {
+	return k.seat.Rules.Roster.FromEpoch <= now.Epoch && !k.succeededBy(now.Epoch)
 }
 
 // takeStored takes what the member has stored since the last tick. So the sync that a receipt waits for usually covers both copies.

@@ -34,6 +34,7 @@ const (
 	hasPast
 	firstStart
 	isCaughtUp
+	hasLosses
 )
 
 type partner struct {
@@ -44,6 +45,7 @@ type partner struct {
 	cursors    map[uint64]int // by epoch
 	due        []uint64       // ascending: the epochs of which it has more
 	word       byte
+	losses     losses
 
 	// askedAt is when the last ask went. answered and levelAt are those times for the last that it answered, and the last that left nothing owed.
 	askAt, askedAt, answered, levelAt time.Duration
@@ -189,10 +191,21 @@ func (k *Keeper) answer(p *partner, in *wire.Reader) ([]wire.Message, params.Wor
 		}
 		parts = wire.AppendSized(appendNumbers(parts, epoch, uint64(at), uint64(len(v.keepers))), reports)
 	}
-	changed, word := k.store.changedSince(since), byte(0)
+	changed, word := k.store.changedSince(since), k.word()
 	if len(changed) > pageChanges {
-		changed, word = changed[:pageChanges], hasMore
+		changed, word = changed[:pageChanges], word|hasMore
 	}
+	if len(k.store.losses) > 0 && p.committee == k.seat.Committee() {
+		parts, word = append(wire.AppendSized(nil, k.store.losses.pack()), parts...), word|hasLosses
+	}
+	for _, on := range changed {
+		parts, since = appendNumbers(parts, on.epoch, 0, uint64(len(on.entries)), 0), on.change
+	}
+	body := append(appendNumbers([]byte{pageForm, word}, askedAt, k.store.run, since), parts...)
+	return []wire.Message{k.message(p, body)}, summing(entries) + params.PathByteWork/4*params.Work(len(body)) // That prices the line.
+}
+
+func (k *Keeper) word() (word byte) {
 	if k.store.whole {
 		word |= isWhole
 	}
@@ -205,11 +218,7 @@ func (k *Keeper) answer(p *partner, in *wire.Reader) ([]wire.Message, params.Wor
 	if k.caughtUp {
 		word |= isCaughtUp
 	}
-	for _, on := range changed {
-		parts, since = appendNumbers(parts, on.epoch, 0, uint64(len(on.entries)), 0), on.change
-	}
-	body := append(appendNumbers([]byte{pageForm, word}, askedAt, k.store.run, since), parts...)
-	return []wire.Message{k.message(p, body)}, summing(entries) + params.PathByteWork/4*params.Work(len(body)) // That prices the line.
+	return word
 }
 
 // takePage believes a partner about nothing but its own shelves.
@@ -222,6 +231,13 @@ func (k *Keeper) takePage(now role.Moment, p *partner, in *wire.Reader) ([]wire.
 		p.cursors, p.due = map[uint64]int{}, nil
 	}
 	p.word, p.answered, p.run, p.since = word, askedAt, run, since
+	if p.losses = nil; word&hasLosses != 0 {
+		p.losses = unpackLosses(in.Sized())
+	}
+	if p.committee != k.seat.Committee() {
+		k.noteLoss(now, p.committee, word)
+	}
+	k.unweighed = true
 	var reports []evidence.Report
 	for parts := 0; in.More() && parts < askShelves+pageChanges; parts++ {
 		epoch, at, end := in.Uint64(), in.Int(), in.Int()
@@ -276,9 +292,7 @@ func (k *Keeper) restAfter(page []evidence.Report, news int) time.Duration {
 
 // hurries says whether to do without a rest. While tallies wait for the keeper and its machine has time, it takes only one in eight.
 func (k *Keeper) hurries(now role.Moment) bool {
-	v := k.seat.Rules
-	inForce := v.Roster.FromEpoch <= now.Epoch && (len(v.Later) == 0 || v.Later[0].FromEpoch > now.Epoch)
-	return !k.caughtUp && inForce && now.Tempo < 2 && k.random.IntN(8) > 0
+	return !k.caughtUp && k.inForce(now) && now.Tempo < 2 && k.random.IntN(8) > 0
 }
 
 // advance notes that a partner has sent a shelf up to a place, and where that ends.

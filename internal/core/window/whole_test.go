@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -80,14 +82,54 @@ func TestKeepersThatHaveAllLostAReportSignNothingWhileItCounts(t *testing.T) {
 }
 
 func TestNewKeepersSignNothingOfWhatAllOldOnesHaveLost(t *testing.T) {
-	if knownbug.Open(t, "H16", `would sign a count of 0`) {
-		return
-	}
 	w := townWithAReport(t, 72)
 	w.wipeKeepers(0, 1)
 	w.change()
 	w.passEpochs(2)
 	w.signers(1)
+}
+
+func TestALossIsKnownThroughVersionsRestartsAndWipesAndCostsOnlyItsOwnItems(t *testing.T) {
+	w := townWithAReport(t, 72)
+	spared, lost := item, w.net.Assign(item)
+	for i := 2; w.net.Assign(spared).Home == lost.Home || w.net.Assign(spared).Home == lost.Committee(1); i++ {
+		spared = rulestest.Item(i)
+	}
+	w.wipeKeepers(0, 1)
+	for i := range 3 {
+		w.change()
+		w.passEpochs(2)
+		w.restartAll()
+		w.wipe(lo.RangeFrom(24*i, 24)...)
+		w.passEpochs(2)
+		w.signers(1)
+		for _, id := range w.net.Layout.Members(w.net.Assign(spared).Home) {
+			if h := w.houses[id]; !h.CaughtUp() || !h.HasAll(spared, w.epoch()) {
+				t.Fatalf("after %d changes, peer %d does not sign for an item that lost nothing", i+1, id)
+			}
+		}
+	}
+	if w.passEpochs(40); w.signers(0) != len(w.keepers(0)) {
+		t.Errorf("only %d sign once the window has passed", w.signers(0))
+	}
+}
+
+func TestLiarsWhoSayThatAllIsLostStopNoTally(t *testing.T) {
+	w := townWithAReport(t, 72)
+	first := w.houses[0].deal()
+	w.change()
+	liars := w.keepers(0)[:(len(w.keepers(0))-1)/2]
+	for range 30 {
+		for _, id := range liars {
+			for c := range first.committees {
+				w.houses[id].store.setLoss(loss{first, c}, w.epoch())
+			}
+		}
+		w.pass(time.Second)
+	}
+	if w.signers(1) != len(w.keepers(0)) {
+		t.Errorf("only %d sign", w.signers(1))
+	}
 }
 
 func TestAHomeAndItsTwinMayLoseTheirDisksInTurn(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
@@ -64,6 +65,14 @@ func TestMembersThatAreAllWipedAreNoNewNetwork(t *testing.T) {
 			}
 		})
 	})
+}
+
+// Their folders are then just those of founders who have copied them, and start late.
+func TestMembersThatAreAllRebuiltFromTheirKeysAreNoNewNetwork(t *testing.T) {
+	if knownbug.Open(t, "H16", `Honest members signed \[0 0 0`) {
+		return
+	}
+	wipeEveryMember(t, func(*world) {})
 }
 
 func wipeEveryMember(t *testing.T, first func(*world)) {
