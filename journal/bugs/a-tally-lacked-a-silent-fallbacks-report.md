@@ -6,13 +6,22 @@
 
 **Cause.** A fallback with no report said nothing, so the asker could not tell it from one that was cut off.
 
-**Fix.** A fallback's member that has caught up answers even with nothing. A count takes over a quarter of each fallback.
-The trial patch wanted half, which by its author's arithmetic makes 29% of tallies stale while a third are silent. A member that has caught up is level with most of its mates, so fewer will do.
+**Fix.** A fallback's member that has caught up answers even with nothing. A count takes half of each fallback, and so one member of any majority that has saved a report.
 
-**Cost.** One short answer for each question to a fallback. An item's tally is stale while any of its six committees is nearly all away, or catching up.
+**A wrong guess.** At first over a quarter would do, since a member that has caught up is level with most of its mates. But it stays "caught up" while a majority saves a report without it. If those then go down, the tally was 0, with no liar.
 
-**What is left.** Five liars and four honest members of sixteen sign a receipt, and the four go down. The other seven, and the asker, get the same bytes as when the four are silent liars and there is no report.
-So any rule that is stale in the first run is stale whenever a quarter of a committee is silent: the other trial patch made 95% of tallies so under a silent third, and all of them with one member of three down.
-A saved report must be shown to survive a third of its committee, so that rule stays out. A report that no member outside its signers has yet heard of, when all those fail, is missed in the same way.
+**Cost.** One short answer for each question to a fallback, and more stale tallies while many are away. We stopped a random third in virtual time, six times for each size, and had every other peer ask about one item:
 
-**Tests.** `ambush.TestATallyHasAReportThatOnlyAnUnreachableFallbackSaved`, and the end of `core/inquiry/testdata/tally.txt`.
+| a count takes | stale among 64 | among 128 |
+|---|--:|--:|
+| a majority of the home, and over a quarter of each fallback | 8 of 258 | 58 of 516 |
+| **a majority of the home, and half of each fallback** | 8 of 258 | 130 of 516 |
+| five sixths of the home, and half of each fallback | 258 of 258 | 481 of 516 |
+
+A stale tally still has its holders, and no listing depends on a tally.
+
+**What is left needs liars.** Five liars and four honest members of sixteen sign a receipt, and the four go down. The other seven, and the asker, get the same bytes as when nobody lies, the four have crashed, and there is no report.
+So any rule that is stale in the first run is stale whenever a quarter of a committee is down. The last row is the weakest such rule. The brief has a majority answer, and has a third crash, so that rule stays out.
+The scene has nine of sixteen members lying or down, where promise 3 allows for a third. The report is in the tally again once one of the four is back.
+
+**Tests.** `ambush.TestATallyHasAReportThatOnlyAnUnreachableFallbackSaved` and `TestATallyHasAReportThatOnlyMostOfAFallbackHave`, and the end of `core/inquiry/testdata/tally.txt`.

@@ -187,6 +187,29 @@ func TestAHolderThatIsCutOffTakesNoFallbacksReceipt(t *testing.T) {
 	w.wantHolder(asker, item, 2, holder)
 }
 
+// Nobody lies. A bare majority of the twin save a report that nobody else gets, and go down with its holder.
+func TestATallyHasAReportThatOnlyMostOfAFallbackHave(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item := w.claimAt(0)
+	twin := w.Assign(item).Committee(1)
+	signers := w.Layout.Members(twin)[:w.Layout.Majority(twin)]
+	asker := w.others(1, w.Layout.Members(twin))[0]
+	w.Drop(scene.Reports|scene.Batches, scene.Not(scene.To(signers...)))
+	w.deliver(item, signers[0])
+	w.await("the receipt", w.Genesis.Epoch, func() bool { return w.saved(item, signers[0]) })
+	w.kill(signers...)
+	w.LiftAll()
+	w.run(5 * time.Second)
+	if got := w.tally(asker, item, 1); got.Majority && got.Count == 0 {
+		t.Error("one report is saved, and a tally of 0 is not stale")
+	}
+	w.restart(signers...)
+	w.run(10 * time.Second)
+	if got := w.tally(asker, item, 1); !got.Majority || got.Count != 1 {
+		t.Errorf("with all back, the count is %d (by a majority: %v)", got.Count, got.Majority)
+	}
+}
+
 // Nobody lies. The twin saves a report that cannot reach the home, and is then cut off with its holder.
 func TestATallyHasAReportThatOnlyAnUnreachableFallbackSaved(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
