@@ -70,6 +70,11 @@ type gaps struct {
 	refilled bool
 	// rumours are those of that walk.
 	rumours []uint64
+	// uncovered are the live listings whose notes were retracted at some time, in order. No head may have led to them yet.
+	uncovered   []uint64
+	retractedAt time.Time
+	// uncoveredFrom is the first epoch of those, or 0.
+	uncoveredFrom uint64
 }
 
 // found says whether there is a new gap, for a node in some epoch whose list has some doubt.
@@ -104,7 +109,8 @@ func (s *Store) lacks(hash uint64, now time.Time) bool {
 	defer s.mu.RUnlock()
 	g := &s.gaps
 	_, rumoured := slices.BinarySearch(g.rumours, hash)
-	return s.hasNewGap() || (g.filled.Before(g.foundAt) || rumoured) && now.Sub(g.foundAt) <= MaxAge
+	_, uncovered := slices.BinarySearch(g.uncovered, hash)
+	return s.hasNewGap() || uncovered || (g.filled.Before(g.foundAt) || rumoured) && now.Sub(g.foundAt) <= MaxAge
 }
 
 // hasNewGap says whether there is one that keepFetching has yet to find, and then wakes that. The caller holds mu.
@@ -200,11 +206,15 @@ func (s *Store) keepFetching(ctx context.Context, net Network) {
 				g.pass(epoch, doubt)
 				g.refilled = g.refilled || doubt == "" && !g.saved.Before(g.foundAt)
 			}
+			if g.uncovered != nil && asked == 0 && doubt == "" && time.Since(g.retractedAt) > covered {
+				g.rumours, missed = slices.Sorted(slices.Values(append(g.uncovered, g.rumours...))), earliest(missed, g.uncoveredFrom)
+				g.uncovered, g.uncoveredFrom = nil, 0
+			}
 		}
 		if g.lost {
 			g.lost, g.refilled, missed, retryAt, g.foundAt = false, false, 1, time.Time{}, time.Now()
 		}
-		s.lacksFrom = earliest(earliest(asked, missed), g.first())
+		s.lacksFrom = earliest(earliest(asked, missed), earliest(g.first(), g.uncoveredFrom))
 		isNew := g.foundAt != gap
 		gap = g.foundAt
 		s.mu.Unlock()

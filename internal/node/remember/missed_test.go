@@ -972,3 +972,43 @@ func TestSomeMailIsAnsweredHalfwayThroughALongFetch(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAStartOrALossKeepsAStoreFromBeingRefilled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAbsence(t)
+		others := a.member(9, DefaultBudgetBytes)
+		var away atomic.Bool
+		for i, ask := range a.members {
+			a.members[i] = func(ctx context.Context, query []byte) ([]byte, error) {
+				if away.Load() {
+					return nil, context.DeadlineExceeded
+				}
+				return ask(ctx, query)
+			}
+		}
+		away.Store(true)
+		a.add(others, 0, 1, a.began)
+		s, stop := a.start()
+		defer stop()
+		need := func(when string, whole, refilled bool) {
+			time.Sleep(time.Minute)
+			if w, r := s.Whole(time.Now()), s.Refilled(time.Now()); (w == nil) != whole || (r == nil) != refilled {
+				t.Errorf("%s, Whole gives %v, and Refilled %v", when, w, r)
+			}
+			away.Store(!away.Load())
+		}
+		need("after a start", false, false)
+		need("after its fetch", true, true)
+		a.stale.Store(true)
+		time.Sleep(10 * time.Minute)
+		a.add(others, 1, 2, time.Now())
+		a.stale.Store(false)
+		need("after a cut", false, true)
+		need("after the cut's fetch", true, true)
+		if err := s.Lose(); err != nil {
+			t.Fatal(err)
+		}
+		need("after a loss", false, false)
+		need("after the loss's fetch", true, true)
+	})
+}

@@ -18,6 +18,9 @@ import (
 // vettedFile has a vetting's three numbers, in decimal.
 const vettedFile = "vetted.v1"
 
+// covered is how long after a listing the head of any node that is current leads to it.
+const covered = 30 * time.Second
+
 type vetting struct {
 	// version is the latest that the notes have been vetted under, or 0.
 	version uint64
@@ -100,11 +103,21 @@ func (f *follower) retract() error {
 	f.take()
 	isLateItem := func(_ evidence.Item, at uint32) bool { return at >= until }
 	maps.DeleteFunc(f.taken, isLateItem)
+	var live []uint64
+	var liveFrom uint64
+	for _, e := range slices.Collect(f.list.Counted) {
+		if seconds(f.startOf(e.CountedIn)) >= until {
+			live, liveFrom = append(live, hashOf(e.Item), hashOf(f.nameOf(e))), earliest(liveFrom, e.CountedIn)
+		}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	g := &s.gaps
+	g.uncovered = slices.Sorted(slices.Values(append(live, g.uncovered...)))
+	g.uncoveredFrom, g.retractedAt = earliest(g.uncoveredFrom, liveFrom), time.Now()
 	maps.DeleteFunc(s.held, isLateItem)
 	maps.DeleteFunc(s.pending, isLate)
-	s.gaps.lost = true // A fetch may have begun since Lose.
+	g.lost = true // A fetch may have begun since Lose.
 	if s.trustedUntil == until {
 		s.trustedUntil = math.MaxUint32
 	}

@@ -2,6 +2,7 @@ package remember
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/list"
@@ -38,4 +39,27 @@ func TestWhatExpelledMembersListedIsForgottenAndNothingElse(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestATrueListingThatNoHeadCoversYetOutlastsARetraction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, at := newAbsence(t), time.Now()
+		others := a.member(9, DefaultBudgetBytes)
+		a.add(others, 0, 1, a.began)
+		s, stop := a.start()
+		defer stop()
+		expelled := func(uint64) time.Time { return at }
+		s.Vet(1, expelled)
+		a.list.Add(list.Entry{Item: item(1), Count: 4, CountedIn: 61})
+		time.Sleep(2 * time.Second)
+		s.Vet(2, expelled)
+		time.Sleep(5 * time.Second)
+		a.add(others, 1, 2, at)
+		if a.list.Expire(63); cleared(s, 1) || !cleared(s, 2) {
+			t.Error("it denies the listing as that lapses, or doubts other mail")
+		}
+		if time.Sleep(time.Minute); known(s, 1, 2, at) != 1 {
+			t.Error("it has forgotten the listing")
+		}
+	})
 }
