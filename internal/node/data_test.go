@@ -14,6 +14,7 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/node/mark"
 	"tallyfold.org/tallyfold/internal/node/remember"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -145,6 +146,25 @@ func TestAListingIsRememberedByANodeThatWasDownForIt(t *testing.T) {
 		}
 		return item.Status == client.NotPopular && item.Remembered != nil
 	})
+}
+
+func TestAWipeIsKnownAfterFurtherRestarts(t *testing.T) {
+	tr := newTrial(t, 5*time.Minute, 0)
+	tr.start(0, 1, 2, 3, 4)
+	tr.awaitReady(0)
+	tr.stop(0, 1, 2, 3, 4)
+	tr.must(os.RemoveAll(tr.data(0)))
+	for range 2 {
+		tr.start(0)
+		tr.until("a record", func() bool {
+			_, _ = tr.observe(client.WaitNone, time.Second)
+			logs, _ := filepath.Glob(filepath.Join(tr.data(0), "*.log"))
+			return len(logs) > 0
+		})
+		if tr.stop(0); !mark.EverWiped(home.NodeDir(tr.dir, 0)) {
+			t.Fatal("the next start would not know of the wipe")
+		}
+	}
 }
 
 // A folder that passed for unused after its member had run would let that member sign for a lost disk.

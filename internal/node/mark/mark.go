@@ -62,6 +62,7 @@ type contents struct {
 	Present uint64 `json:"present"`
 	Later   int64  `json:"later"`
 	Memo    memo   `json:"memo"`
+	Wiped   bool   `json:"wiped"`
 }
 
 func read(dir string) (c contents, ok bool) {
@@ -106,6 +107,12 @@ func Check(dir string, lengths map[uint64]int64) Finding {
 	return Unknown
 }
 
+// EverWiped says whether a Keeper in dir has been told of a wipe.
+func EverWiped(dir string) bool {
+	c, _ := read(dir)
+	return c.Wiped
+}
+
 func (c contents) isLongerThan(lengths map[uint64]int64) bool {
 	epochs := slices.Sorted(maps.Keys(lengths))
 	oldest, newest := epochs[0], epochs[len(epochs)-1]
@@ -122,6 +129,8 @@ type Keeper struct {
 	Dir string
 	// Exact has every change synced, so that the next start may find the log Intact.
 	Exact bool
+	// Wiped says that the folder has at some time lost its log.
+	Wiped bool
 
 	memo     memo
 	syncedAt time.Time
@@ -162,6 +171,9 @@ func (k *Keeper) text(changedBy time.Time, lengths map[uint64]int64, present uin
 	b = changedBy.UTC().AppendFormat(append(b, `,"changed_by":"`...), time.RFC3339Nano)
 	b = strconv.AppendUint(append(append(append(b, `","memo":"`...), k.memo...), `","present":`...), present, 10)
 	b = strconv.AppendInt(append(b, `,"later":`...), lengthAfter(present, lengths), 10)
+	if k.Wiped {
+		b = append(b, `,"wiped":true`...)
+	}
 	b = append(strconv.AppendBool(append(b, `,"exact":`...), k.Exact), `,"lengths":{`...)
 	epochs := slices.DeleteFunc(slices.Sorted(maps.Keys(lengths)), func(epoch uint64) bool { return epoch > present })
 	for _, epoch := range epochs[max(0, len(epochs)-maxFiles):] {
