@@ -57,7 +57,7 @@ type undatedClaim struct {
 // claim returns one that the peer is given now.
 func (p *Peer) claim(item evidence.Item, came clock.Time) undatedClaim {
 	c := undatedClaim{wall: came.Wall, mono: came.Mono, notBefore: came.Wall, sure: p.SureOfClock(came)}
-	if !c.sure && p.feed.Newest.After(p.now.Wall.Add(2 * clock.Skew)) {
+	if !c.sure && p.feed.Newest.After(p.now.Wall.Add(2*clock.Skew)) {
 		c.notBefore = p.feed.Newest.Add(came.Mono - p.now.Mono)
 	}
 	c.holding = holding{item, p.cfg.Genesis.EpochAt(c.notBefore)}
