@@ -28,6 +28,7 @@ type Moment struct {
 
 	list   *list.List
 	losses uint64
+	lags   bool // It is stale only because counting is behind.
 }
 
 // Now is enough for an answer that has nothing from the list. Any other needs [Read].
@@ -35,6 +36,7 @@ func Now(n Node) Moment {
 	standing, now := n.Standing() // First, or it could vouch for a list that was still incomplete.
 	l := n.List()
 	m := Moment{Standing: Standing(standing, now), Why: standing.Stale(now), list: l, losses: l.Losses(), Doubt: l.Doubt()}
+	m.lags = m.Stale && !standing.OutOfTouch(now)
 	// Entries expire in a tick, a moment before the node publishes its new epoch.
 	if oldest := l.Oldest(); oldest > 0 && m.Epoch > 0 {
 		m.Epoch = max(m.Epoch, oldest+rules.Retain)

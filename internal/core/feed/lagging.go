@@ -1,0 +1,9 @@
+package feed
+
+import "tallyfold.org/tallyfold/internal/clock"
+
+// OutOfTouch is Stale for a reason other than that counting is behind, or has stopped. A peer that is stale only for that has all that has been listed.
+func (s Standing) OutOfTouch(now clock.Time) bool {
+	s.CurrentUntil, s.Behind = max(s.CurrentUntil, s.Head.FreshUntil()), false
+	return s.Stale(now) != ""
+}

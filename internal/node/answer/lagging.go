@@ -1,0 +1,27 @@
+package answer
+
+// While counting is behind, any count may be too low, so every lookup is stale. But what has been popular is bulk all the same.
+// A node gives that as a memory, which has no count and refuses no mail.
+
+import (
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// Search looks for a past listing, and says whether it could read all of those.
+type Search func(item evidence.Item, now time.Time) (age time.Duration, found, whole bool)
+
+// StillFlags says whether a node that is stale only because counting is behind knows an item to have been popular, and how long ago it was counted.
+func (m Moment) StillFlags(item evidence.Item, g *genesis.Genesis, now time.Time, search Search) (age time.Duration, flags bool) {
+	if !m.lags {
+		return 0, false
+	}
+	if v := verdict(client.Standing{}, m.Doubt, m.list, item); v.Status == client.Popular {
+		return max(0, now.Sub(g.StartOf(v.CountedIn))), true
+	}
+	age, flags, _ = search(item, now)
+	return age, flags
+}
