@@ -10,8 +10,13 @@
 
 **Fix.** A recount that crosses the bar does so too. Every juror fetches it, provers hand it to the next jury, and a first rank can have it verified beyond the ration. On real processes nodes were stale after 18.6 s, and after 14.0 s with epochs of ten seconds.
 
-**What remains.** Liars can get a recount sunk by outbidding it with loud names, and a third must not make peers stale that way. So a juror waits for none while a first rank proposes junk, and a lying one can do just that. A full fix would keep the cheapest crossing proof beside the highest, as is done for first proofs. We did not build that, since every juror would have to verify proofs of a third of the network at the planned rate.
+**Junk hid it.** Liars can get a recount sunk by outbidding it with loud names, and a third must not make peers stale that way. So a juror waited for none while a first rank proposed junk, which costs a liar nothing, or while many crossed.
+It now appeals for one of them, which the first ranks propose and all verify whatever its names, and waits for that one.
 
-**Tests.** `TestAJuryThatStallsBelowTheBarKeepsNoPeerCurrent`, `TestLiarsCannotMakePeersStaleWithRecountsThatCrossTheBar`, and `TestAJuryThatStallsBelowTheBarCannotHideBehindJunk`, which is expected to fail (internal/lab/ambush).
+**What failed.** With appeals as the only rule, four decoys kept all nodes saying `reported` for 49 s, where the first rule had them stale by 31 s. So both rules stay.
 
-**Cost.** Each of the first twelve ranks can have two more recounts a second verified.
+**What remains.** Liars who propose junk can use up the appeals, on decoys that they have mailed to a few honest relays and vote for just in time. To wait for every such recount, each juror would have to verify proofs of a third of the network at the planned rate: by arithmetic, 1.2 cores among 1,000.
+
+**Tests.** `TestAJuryThatStallsBelowTheBarKeepsNoPeerCurrent`, `TestAJuryThatStallsBelowTheBarCannotHideBehindJunk`, `TestLiarsCannotMakePeersStaleWithRecountsThatCrossTheBar`, `TestARecountThatIsOutbidAtTheFirstRanksIsListedAndMakesNobodyStale`, and `TestAJuryThatStallsBelowTheBarCannotHideBehindDecoys`, which is expected to fail (internal/lab/ambush). `TestAFirstRankProposesOneAppealOfEachJurorApart` (internal/core/juror).
+
+**Cost.** A new use of the Request message. Each of the first twelve ranks can have two more recounts a second verified, and one for each juror at once.

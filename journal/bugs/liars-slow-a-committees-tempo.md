@@ -19,6 +19,17 @@ In `31dae80b` the links to mates counted as slow only as far as over three quart
 But liars are a quarter of most committees, and by echoing at once they could hide full lines. We have no such liar, so we set the mates' strain and round trip to zero, which is the most that they could do.
 Surges then left 27% and 50% of the answers stale, and through a restart 26% of the reports were saved, for 99%. That is worse than this bug, so we went back to the plain median.
 
-**Not tried.** Full lines strain every committee, and liars only those that they hold. So the other committees' words could bear out the tempo, as they do the pace.
+We then guessed that full lines strain every committee, and liars only those that they hold. So the other committees' words had to bear out a tempo that only mates' echoes called for.
+The first two forms below passed the marked test. But all failed `TestFullLinesGoOnListingWhileLiarsMisstateThePace`, in which liars ask for no slower tempo. These are its runs with two hops:
+
+| until borne out, a peer | listings at 30 a second | the slowest after the relief | stale at 300 a second |
+|---|--:|--:|--:|
+| slows down anyway, as now | 734 | 6.6 s | 0 |
+| asks for a tempo of 1.2 | 448 | 37 s | passed |
+| asks for 2 | 553 | 34 s | 9.5% |
+| asks for 2; two fifths of the others bear it out, for 10 s | 465 | 31 s | 9.3% |
+| asks for its whole need, and keeps to 2 | 574 | 27 s | 9.8% |
+
+That is worse than this bug, so none was kept.
 
 **Tests.** `TestLiarsWhoHoldACommitteeDoNotPressItsMembers` (marked), `TestLiarsWhoEchoLateKeepNoCountOfTheirCommitteeLow` and `TestTheSeedWithLateLiarsInHalfOfAJury`. That seed now passes with no fix, as other changes have moved its timing.

@@ -110,10 +110,16 @@ func (j *Juror) TakeProof(now role.Moment, from roster.ID, m wire.Message, proof
 		if j.seat.Router.Unchecked(from, m) {
 			suspect.Carried, suspect.Origin = true, m.Origin
 		}
-		j.queue(now, &exhibit{
+		x := &exhibit{
 			point: p, proof: proof, entry: entry, holders: holders, doubtful: j.doubts(proof),
 			from: suspect, intake: j.intakeFor(holders), bytes: waitingBytes(len(m.Body)),
-		})
+		}
+		if !m.Routed && j.answersAppeal(x) {
+			j.open(now, []*exhibit{x})
+			j.grant(now, x.key)
+		} else {
+			j.queue(now, x)
+		}
 	}
 }
 

@@ -3,20 +3,24 @@ package juror_test
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/samber/lo"
 
+	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/juror"
+	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/core/role/roletest"
 	"tallyfold.org/tallyfold/internal/core/route"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig/sigtest"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -501,5 +505,47 @@ func offerAfterAnHonestMember(t *testing.T, liars int) {
 	}
 	if !slices.Contains(asked, honest) {
 		t.Errorf("peer %d has the proof, and in a ballot's life it asks only peers %v", honest, asked)
+	}
+}
+
+// The proofs' holders are far too loud for the ration. One juror appeals for two of them at once, and another for a third.
+func TestAFirstRankProposesOneAppealOfEachJurorApart(t *testing.T) {
+	network := rulestest.NewDistrustful(sigtest.Backend{}, 48, func(s *roster.Sizes) { s.PlannedListings = 1 })
+	jury, items := network.Juries(1)[0], 0
+	self := jury.Jurors[0]
+	seat := role.Seat{Rules: network.Version, Router: route.NewRouter(network.Layout, self), Self: self, Key: network.Key(self)}
+	now := role.Moment{Time: clock.Time{Wall: network.Genesis.StartOf(1)}, Epoch: 1, Connected: true}
+	j := juror.New(seat, jury, list.New(), roletest.Book{}, rand.New(rand.NewPCG(1, 1)), now)
+	prove := func(holders int) rules.Proof {
+		items++
+		return network.Proof(rulestest.Must(evidence.NewItem(evidence.Claim, rulestest.Item(items).Fingerprint())), holders, 1)
+	}
+	var proposed []rules.Entry
+	flood := func(length time.Duration) {
+		for range length / params.Tick {
+			for range 5 {
+				junk := prove(20)
+				j.TakeProof(now, jury.Jurors[40], network.Message(junk, 1), junk)
+			}
+			now.Time = now.Add(params.Tick)
+			for _, m := range j.Tick(now, func(roster.ID) bool { return true }).Messages {
+				if m.Kind == wire.Proposal && !m.Loud && m.To == jury.Jurors[1] {
+					proposed = append(proposed, rulestest.Must(rules.ReadProposal(m.Period, m.Body)).Entries...)
+				}
+			}
+		}
+	}
+	flood(20 * time.Second)
+	var granted []rules.Entry
+	for _, rank := range []int{20, 20, 21} {
+		proof := prove(20)
+		if entry := network.EntryOf(proof); j.TakeAppeal(now, jury.Jurors[rank], juror.NameOf(1, entry)) != nil {
+			j.TakeProof(now, jury.Jurors[rank], network.Message(proof, 1), proof)
+			granted = append(granted, entry)
+		}
+	}
+	proposed = nil
+	if flood(params.Stuck); len(granted) != 2 || !slices.Equal(proposed, granted) {
+		t.Errorf("it fetched %d proofs, and proposed %d entries apart from the junk", len(granted), len(proposed))
 	}
 }

@@ -165,12 +165,16 @@ func TestANewJuryGivesAStallNoFreshStart(t *testing.T) {
 
 // voteForAllBut returns a tap under which the liars neither propose an item nor vote for it.
 func (a *world) voteForAllBut(item evidence.Item) func(from, to roster.ID, m wire.Message) bool {
+	return a.voteUnless(func(e rules.Entry) bool { return e.Item == item })
+}
+
+func (a *world) voteUnless(buried func(rules.Entry) bool) func(from, to roster.ID, m wire.Message) bool {
 	wanted := map[[8]byte]bool{}
 	return func(from, _ roster.ID, m wire.Message) bool {
 		if scene.Proposals.Has(m) {
 			p := rulestest.Must(rules.ReadProposal(m.Period, m.Body))
 			digest := p.Digest()
-			wanted[[8]byte(digest[:])] = !slices.ContainsFunc(p.Entries, func(e rules.Entry) bool { return e.Item == item })
+			wanted[[8]byte(digest[:])] = !slices.ContainsFunc(p.Entries, buried)
 			return !a.lies(from) || wanted[[8]byte(digest[:])]
 		}
 		return !scene.Votes.Has(m) || !a.lies(from) || wanted[[8]byte(m.Body)]
