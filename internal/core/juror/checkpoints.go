@@ -127,6 +127,6 @@ func (j *Juror) findStuck(now role.Moment) {
 		}
 	}
 	if len(names) > 0 {
-		j.send(gossip.Names(wire.Announce, gossip.Proofs, j.jury.Period, names).ForEach(j.jury.Jurors[:params.Proposers])...)
+		j.send(gossip.Names(wire.Announce, gossip.Proofs, j.jury.Period, names).ForEach(j.jury.First(params.Proposers))...)
 	}
 }

@@ -76,7 +76,7 @@ func (j *Juror) findStalled(now role.Moment) (names []gossip.ID) {
 		}
 		if c.pressAt = now.Mono + params.Stuck; c == j.ownCase {
 			name := j.own.name
-			j.send(wire.Message{Kind: wire.Request, Period: j.jury.Period, Body: name[:]}.ForEach(j.jury.Jurors[:min(params.Proposers, len(j.jury.Jurors))])...)
+			j.send(wire.Message{Kind: wire.Request, Period: j.jury.Period, Body: name[:]}.ForEach(j.jury.First(params.Proposers))...)
 		} else {
 			names = append(names, c.name())
 		}

@@ -53,7 +53,7 @@ func (p *Peer) mayHold(u uncertified) bool {
 	if p.now.Mono >= p.checker.busyUntil || p.now.Wall.Sub(u.Time) >= params.Idle || u.Jury == rules.ClosingHead || !u.term.seated() {
 		return false
 	}
-	proposes := slices.Contains(u.jury.Jurors[:min(params.Proposers, len(u.jury.Jurors))], p.self)
+	proposes := slices.Contains(u.jury.First(params.Proposers), p.self)
 	return !proposes && len(u.term.seat.Router.Children(u.term.rules.Root(u.jury, u.Proposal))) == 0
 }
 

@@ -10,6 +10,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/juror"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -133,4 +134,16 @@ func TestAJuryThatStallsBelowTheBarCannotHideBehindDecoys(t *testing.T) {
 			t.Fatalf("%v after the start the peers say %v", w.elapsed, w.verdicts(campaign, up...))
 		}
 	})
+}
+
+func TestARecountThatWaitsStopsNoJurorOfASmallJury(t *testing.T) {
+	w := distrustful(t, 7, func(s *roster.Sizes) { s.Need = 3 })
+	item := w.item(evidence.Claim)
+	w.deliver(item, w.honest[:3]...)
+	w.await("the listing", 20*time.Second, func() bool { return w.allSay("reported", item) })
+	stall := w.Drop(scene.Votes)
+	w.deliver(item, w.Roster.IDs()...)
+	w.run(params.Fresh)
+	stall.Lift()
+	w.await("it to be popular", 20*time.Second, func() bool { return w.allSay("popular", item) })
 }
