@@ -8,6 +8,10 @@
 
 **Fix.** That file now names the inode of the key file, and when that was made, which no copy keeps. The time of its last change would not do: systemd changes the owner at the first start.
 
-**Cost.** A founder whose folder was copied, or whose key an older release made, starts as one with an empty disk. A snapshot of the whole disk from before the first run still passes.
+**Cost.** A founder whose folder was copied, or whose key an older release made, starts as one with an empty disk.
 
-**Test.** `node.TestABackupFromBeforeTheFirstRunIsNotUnused`.
+**A snapshot of the whole disk** still passed, and in virtual time the same four then denied the item. So a founder that gets an update from before its start, before it is first current, now takes that start for a reboot.
+That costs a late founder the same wait as a restart. We first took it for a lost disk, but 34 founders who started over a minute were then not all ready in time.
+If nobody in reach has any update, the snapshot is just a founder that has never run, which is D46.
+
+**Tests.** `node.TestABackupFromBeforeTheFirstRunIsNotUnused` and `ambush.TestAFounderFromASnapshotBeforeItsFirstRunVouchesForNothing`.

@@ -6,6 +6,8 @@ import (
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/member"
+	"tallyfold.org/tallyfold/internal/core/route"
+	"tallyfold.org/tallyfold/internal/core/verdict"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -23,6 +25,8 @@ type memory struct {
 	since uint64
 	// late says that the peer has had an update from before its start.
 	late bool
+	// founding says that the peer takes this for a founder's first start, and has yet to be current.
+	founding bool
 	// restored has the epoch of the last start whose log may have been old, whichever versions that knew of.
 	restored  wire.Period
 	soundness soundness
@@ -42,6 +46,7 @@ const caughtUpNote = wire.Inventory
 const restoredNote = wire.Summary
 
 func (p *Peer) noteRestored() {
+	p.memory.founding = p.cfg.FirstStart && p.rosters.Latest().Version == 1
 	if p.cfg.Restored || p.cfg.Rebooted || p.disk.Damaged {
 		p.memory.restored = wire.Period{Version: p.rosters.Latest().Version, Epoch: p.now.Epoch}
 		p.disk.Append(wire.Message{Kind: restoredNote, Period: p.memory.restored})
@@ -76,6 +81,17 @@ func (p *Peer) mayHaveSavedEarly(t *term) bool {
 
 func (p *Peer) noteUpdate(made time.Time) {
 	p.memory.late = p.memory.late || made.Add(clock.Skew).Before(started(p.now.Time))
+	if p.memory.late && p.memory.founding {
+		p.doubtFirstStart()
+	}
+}
+
+// doubtFirstStart is for a founder that finds its network at work before it. It may have had a part in that, and be a snapshot from before its first run.
+func (p *Peer) doubtFirstStart() {
+	p.memory.founding, p.window.FirstStart = false, false
+	p.window.Doubt()
+	p.feed.StartsSound, p.feed.Verdict = false, verdict.Verdict{}
+	p.feed.Weigh(p.now.Time, route.NewSurvey(), p.inForce().rules.Roster)
 }
 
 // noteCaughtUp makes no note while the member is unconfirmed, so that a restart does not end its doubt.
@@ -92,6 +108,7 @@ func (p *Peer) noteCaughtUp(t *term) {
 
 // noteFounding tells the window if it is empty because nothing came before this start. Newcomers that never meet the old members cannot know that.
 func (p *Peer) noteFounding(r *roster.Roster) {
+	p.memory.founding = p.memory.founding && !p.current
 	switch {
 	case !p.current || p.memory.late || p.cfg.Wiped || p.memory.restored.Epoch != 0:
 	case p.cfg.FirstStart && r.Records == [32]byte{} && int(r.NextID) == r.Len(): // It has only been reseeded.
