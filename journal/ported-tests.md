@@ -36,7 +36,7 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `ambush.TestAPeerThatRestartsInAMinorityAwaitsTheAbsent` | a peer that has no epoch until the cut is over | Its set-up drops proposed heads as well as proposals | read: yes |
 | `ambush.TestNewcomersWhoAreNotYetSureMakeNoElderDoubt`, `TestASecondVersionMakesNoElderDoubtWhileNewcomersDo` (T46) | one newcomer never starts | It is now the last that never starts. Leaving out the first gave each of the others another's id, so none of their votes was true | read: yes; the old set-up was wrong |
 | `ambush.TestAHomeThatAllComesBackFromBackupsSignsNoLowCount` (P5) | a home that is all restored | Unmarked, with the restore noticed as the mark notices it. The unnoticed one is marked, as `…FromSnapshots…` | read: yes; the old scene is the marked one |
-| `ambush.TestANewcomersReportCountsInAnEpochThatItsVersionMissed` | that report is in both epochs' tallies | It asked 2.6 s after one peer got the version, when five of the home's eleven could answer; and failed so with three of six other seeds. It now waits for the home too, within the same 10 s | read: it was weaker, as nothing judged an early tally. `TestNoTallyIsLowWhileALateVersionReachesTheHome` now asks at the old moment, and allows a stale tally but no low one |
+| `ambush.TestANewcomersReportCountsInAnEpochThatItsVersionMissed` | that report is in both epochs' tallies | For a time it waited for the item's home too, which was weaker. [The node is mended](bugs/two-tests-pass-only-at-their-own-moments.md), and it asks at its first moment again | as it was |
 | `follower`: the three tests of doubting with hosts | a follower doubts after an outage | The stand-ins make bare heads with unsound votes, where they set flags. The limits are the same | read: yes |
 | `feed.TestAPeerThatWasOutvotedDeniesNothingThatItHasYetToSync` | the end of that doubt | A firm head, not an expired wait, keeps other doubts away | read: yes |
 | `e2e/growth`, `e2e/outside` | the promises, on networks that `init --schemes claim` founded | The same. They now found them with `--trust`, which names the rule that they had: any `need` claims are popular. | read: yes. But no test that grows a network now has the defaults; `e2e/trust_test.go` and the promise check have them without growth |

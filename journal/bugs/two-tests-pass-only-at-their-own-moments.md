@@ -5,6 +5,7 @@
 **How it shows.** Without its wait for the item's whole home, `TestANewcomersReportCountsInAnEpochThatItsVersionMissed` gets a tally with the right holder, but no majority.
 Without the line that pins its faults, `TestRestartsInTurnAreNoOutage` has outages of 105.5 and 97.3 s, where it allows 105 and 95. Neither gives a wrong answer.
 
-**Done.** `TestNoTallyIsLowWhileALateVersionReachesTheHome` now judges that early tally too, and allows it to be stale but not low.
+**The tally is fixed.** A member that got the version first sent its summary to mates that ignored it, and waited 3 s to send another. So eight of eleven were catching up until the question had ended.
+It now asks again about half a second after a mate's own first summary. That costs a second summary if the first one's answer takes longer. The test asks at its first moment again.
 
-**No marked test.** Each misses by seconds, so any change of timing could make one pass with nothing fixed.
+**The outages have no marked test.** They miss by seconds, so any change of timing could make one pass with nothing fixed.
