@@ -1,6 +1,6 @@
-# A hot item had no tally (K15)
+# A hot item had no tally (K15, U28)
 
-**Narrowed.** **Test:** `TestAHotItemsTallyHasEveryHolder`, in `internal/lab/ambush`.
+**Tests:** `ambush.TestAHotItemsTallyHasEveryHolder` and `inquiry.TestAQuestionLastsWhileAHotItemsReportsAreVerified`.
 
 **How it showed.** Nobody lied. All of 2,500 simulated peers held an item, and two of three tallies were stale: `peer 1688 has 1632 reports, and the counts of 14 of 25 members`. With 1,000 they were right.
 
@@ -13,6 +13,7 @@ And the members answered with some 50 MB, so the asker's queue overflowed. It dr
 
 **Cost.** Junk answers can take 300 ms a second of a peer that is otherwise idle. Their class has nearly the least weight.
 
-**What remains.** By the same sums, a tally is stale from about 6,000 drawn claims. That is untried, and so are real lines: every member still sends every report.
+**U28.** By the same sums, a tally was still stale from about 6,000 drawn claims. A question with no count now lasts for 1 ms for each report that it has verified, and every 1.25 s asks again one member whose reports it lacks.
+We played the ambush once with 7,000 peers, which takes six minutes and so is not in CI. Both tallies had all 7,000, after 2.5 and 3.65 s. Real lines are untried: every member still sends every report.
 
 **Found by** a developer who was mending or attacking the code beside it.

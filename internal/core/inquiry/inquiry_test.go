@@ -186,3 +186,27 @@ func FuzzQuestionsAndAnswers(f *testing.F) {
 		}
 	})
 }
+
+// They come as fast as the class of answers can verify drawn claims.
+func TestAQuestionLastsWhileAHotItemsReportsAreVerified(t *testing.T) {
+	const holders, perTick = 7000, 56
+	n := rulestest.New(holders)
+	s := asking(n)
+	s.hearFallbacks(n, 1, 2, 3, 4, 5)
+	for seat := range n.Layout.Size(n.Assign(item).Home) {
+		s.bring(n, seat, holders)
+	}
+	var results []inquiry.Tally
+	for some := range slices.Chunk(n.Roster.IDs(), perTick) {
+		var reports []evidence.Report
+		for _, holder := range some {
+			reports = append(reports, n.Report(item, holder, s.Now.Epoch))
+		}
+		s.bring(n, 0, holders, reports...)
+		s.Now.Time = s.Now.Add(params.Tick)
+		results = append(results, s.inquiries.Tick(s.Now)...)
+	}
+	if len(results) != 1 || !results[0].Majority || results[0].Count != holders {
+		t.Error("the tally has no count, or a wrong one")
+	}
+}
