@@ -25,3 +25,18 @@ The same holds if the holder and every honest member that had the report lose th
 **Attacked.** With restarts, forged answers and large relays. That found [S14](a-restarted-member-kept-a-report-to-itself.md) and [S15](liars-used-up-a-relays-rounds.md). A forged answer could still take a member's place on a detour that skips its path, which is mended (`TestAForgedAnswerTakesThePlaceOfNoneOnADetour`).
 
 **Found by** a review of `2365766`.
+
+## A second committee's receipt, tried and left out
+
+We had a holder go on to its fallbacks after its first receipt, and say `saved` only with those of two committees. The marked test's report then stayed `pending`, so no saved report was lost.
+Each running peer then took one claim, in virtual time:
+
+| saved after 2, 10 and 30 s | one receipt | two |
+|---|---|---|
+| 64 peers in four committees | 64, 64, 64 | 0, 64, 64 |
+| the same, with a random third down | 29, 43, 43 | 0, 16, 43 |
+| 24 peers in two committees, with 8 of one down | 11, 16, 16 | **0, 0, 0** |
+
+Asking both at once would mend the delay, but not the last row: a third that is silent stops all saving, against promise 6.
+Nor does it end the bug. Among 64, the majorities of two committees are 18 peers, who can all lie. Only receipts from over a third of the roster must include an honest one, and that load is not polylogarithmic.
+And the brief says that a report *is* saved with a majority of its committee, and has it outlast a third of that. Here over half lie.

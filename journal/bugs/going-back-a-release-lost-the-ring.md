@@ -15,3 +15,6 @@ An authority of 958722a reads no mark, and stops only at a roster that it cannot
 **Tests.** The end of `upgrade.TestARunningNetworkIsUpgradedNodeByNode`, for each release; `wal.TestTheLastFormatOpensWholeAndIsRenamedWhereverThatIsCutShort`. The golden tests in `e2e/upgrade` now open 32c8f12's folders too.
 
 **What is left.** If every member's folder loses `ring.v1` at once, each takes itself for restored, and tallies are stale. But a listing that was only in the rings is then on no disk, and is denied.
+
+**The scripts of B5, B6 and B8,** and their controls, wait for 958722a to answer from a folder in which this release has run. So they now end undecided, at its refusal.
+To meet them it would have to read what protocol 7 logs, and the ring. It can read neither, and would deny what is in them, which is the bug.

@@ -24,7 +24,10 @@ The trial patch took every restart for a restore. With the memo only a reboot is
 After all members are restored they are stale for a window. The node's unit no longer has `RemoveIPC`.
 
 **What is left.** P5: if all keepers are rebooted from snapshots, every byte is as after a power cut in a network that never had the report. The only safe answer would be a week of stale tallies after each power cut.
+We tried that, by having a rebooted keeper lack the past. The marked test passed. But with all seven back from a mere power cut, none would sign, where promise 3 needs a count; and with two rebooted and two away, three signed where five had. So it stays out.
 H16: a new version [ended the doubt](a-new-version-hid-a-loss.md).
 A network of version 1 whose members all lose their marks with their data also takes itself for new. At first so did one that had its marks, or was under version 2 (J24, found by a model that attacked the fix; `ambush.TestMembersThatAreAllWipedAreNoNewNetwork`).
+
+**H11's script** waits for a tally that is not stale while the only member with the report stays away. That tally could only be wrong, so the script now ends undecided.
 
 **Tests.** `ambush.TestBackupsFromBeforeAVersionSignNoLowCountUnderIt` and `TestAHomeThatAllComesBackFromSnapshotsSignsNoLowCount`; those in `core/window/whole_test.go`; `mark.TestTheWindowsFilesAreMarkedToo` and `TestASnapshotIsNoticedUnlessTheMachineWasRebooted`; `health.TestAWaitNamesWhomItIsFor`.
