@@ -96,7 +96,6 @@ func newDriver(m peer.Machine, s surroundings) *driver {
 
 // run returns once ctx is done and no write is in progress.
 func (d *driver) run(ctx context.Context, sleep func(time.Duration)) {
-	defer d.writing.Wait()
 	d.writing.Go(func() {
 		for {
 			select {
@@ -110,6 +109,7 @@ func (d *driver) run(ctx context.Context, sleep func(time.Duration)) {
 	for ctx.Err() == nil {
 		sleep(d.tick() - d.now().Mono)
 	}
+	d.writing.Wait() // If that were deferred, a panic would wait for ever.
 }
 
 // tick keeps the lock until its frames have left. They may hold the last copies of reports that the next sync calls saved.

@@ -289,3 +289,20 @@ func TestTallyReachesItsAsker(t *testing.T) {
 		}
 	})
 }
+
+func TestAPanicInATickIsNotHeldUp(t *testing.T) {
+	d := &driver{surroundings: surroundings{now: func() clock.Time { panic("a broken invariant") }}}
+	ended := make(chan any, 1)
+	go func() {
+		defer func() { ended <- recover() }()
+		d.run(t.Context(), time.Sleep)
+	}()
+	select {
+	case failure := <-ended:
+		if failure == nil {
+			t.Error("the panic was swallowed")
+		}
+	case <-time.After(20 * time.Second):
+		t.Error("the process would live on without ticks")
+	}
+}
