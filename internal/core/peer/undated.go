@@ -165,13 +165,16 @@ func (p *Peer) dateClaims() {
 	}
 }
 
+// maxDoubted is how many claims can wait to be signed again. Beyond that the oldest keep their dates. None of them was confirmed.
+const maxDoubted = 1 << 20
+
 // redateClaims signs some of the doubted claims again, if the clock has been set since.
 func (p *Peer) redateClaims() {
 	doubted := &p.undated.doubted
 	for room := p.now.Budget(params.TickReports) / 8; room > 0 && doubted.Len() > 0; room-- {
 		c := doubted.Front()
 		isSet := p.dateOf(c).Sub(c.wall).Abs() > clock.Skew
-		if !p.aged(c, rules.Window) && (!p.trustsClock() || !isSet && !p.survey.Compared() || isSet && !p.sign(c)) {
+		if doubted.Len() <= maxDoubted && (!p.trustsClock() || !isSet && !p.survey.Compared() || isSet && !p.sign(c)) {
 			return
 		}
 		doubted.Pop()

@@ -123,6 +123,24 @@ func TestAClaimCountsThoughAWrongClockIsNeverCompared(t *testing.T) {
 	}
 }
 
+// Two members are cut off together, so the holder signs by its own clock.
+func TestAClaimCountsThoughAFastClockIsSetOnlyEpochsLater(t *testing.T) {
+	const holder = 0
+	w := newTown(t, 7, 10*time.Second, withAnHour)
+	item := w.claimAt(0)
+	w.save(item, 2, 3, 4)
+	w.parted, w.peers[holder].ahead = func(a, b roster.ID) bool { return a < 2 != (b < 2) }, 365*24*time.Hour
+	w.restart(holder)
+	w.relink()
+	w.run(7 * time.Second)
+	w.deliver(item, holder)
+	w.run(6 * w.Genesis.Epoch)
+	w.parted, w.peers[holder].ahead = nil, 0
+	w.relink()
+	w.run(w.Genesis.Epoch)
+	w.wantListed(item, 5, 4)
+}
+
 // The holder's log shows that its clock was slow when the claim came, and about when that was.
 func TestAClaimTakenUnderASlowClockOutlivesCrashes(t *testing.T) {
 	crashUnderASlowClock(t, (*world).restart)
