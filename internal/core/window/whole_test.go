@@ -224,3 +224,19 @@ func TestRebootedKeepersTakeTheWordOfMatesThatStayedCaughtUp(t *testing.T) {
 		}
 	}
 }
+
+// Two of seven are away, and two more are down for long enough that the other three lose touch.
+func TestKeepersCatchUpAfterASlowRebootWhileTwoAreAway(t *testing.T) {
+	if knownbug.Open(t, "J44", `only 0 sign`) {
+		return
+	}
+	w := townWithAReport(t, 7)
+	w.stop(5, 6)
+	w.reboot(w.houses[:2]...)
+	for _, h := range w.houses[2:5] {
+		h.CatchUpAnew(w.now(h))
+	}
+	if w.passEpochs(1); w.signers(1) != 5 {
+		t.Errorf("only %d sign", w.signers(1))
+	}
+}
