@@ -57,16 +57,23 @@ func fillLargeNode(t *testing.T, budget int) {
 	n.await("every link", func(s client.Status) bool { return s.Heard == len(s.Neighbours) })
 
 	updates := 0
+	var unnamed []rules.Name
 	for epoch := uint64(fullEpoch - rules.Retain); epoch <= fullEpoch; epoch++ {
 		juries := w.Juries(epoch)
 		for i := range updatesAnEpoch {
-			around.send(around.ids[i%len(around.ids)], fullUpdate(w, juries[i%len(juries)], i))
+			from, u := around.ids[i%len(around.ids)], fullUpdate(w, juries[i%len(juries)], i)
+			around.send(from, u.Message())
+			unnamed = append(unnamed, u.Name())
 			for b := i; b < batchesAnEpoch; b += updatesAnEpoch {
 				around.send(around.mates[b%len(around.mates)], fullBatch(w, epoch, rare[b*reportsABatch:][:reportsABatch]))
 			}
 			if updates++; updates%updatesAtOnce == 0 {
+				witnesses := w.Witnesses(epoch)
+				head := rules.Proposal{Period: u.Period, Jury: rules.BareHead, Time: u.Time, Proposer: witnesses.Jurors[0], Names: unnamed}
+				around.send(from, certified(w, witnesses, head).Message())
+				unnamed = nil
 				n.await("updates and batches", func(s client.Status) bool {
-					return s.Counters["updates"] == uint64(updates) && s.TalliedReports >= updates*len(rare)/updatesAnEpoch
+					return s.Counters["updates"] == uint64(updates+updates/updatesAtOnce) && s.TalliedReports >= updates*len(rare)/updatesAnEpoch
 				})
 			}
 		}
@@ -126,7 +133,7 @@ func logOldMail(t *testing.T, w *rulestest.Network, dir string) {
 }
 
 // fullUpdate lists new items, and counts again three in four of the epoch before's.
-func fullUpdate(w *rulestest.Network, j *rules.Jury, number int) wire.Message {
+func fullUpdate(w *rulestest.Network, j *rules.Jury, number int) rules.Update {
 	p, threshold := rules.Proposal{Period: j.Period, Jury: j.Index, Time: w.Genesis.StartOf(j.Epoch)}, w.Roster.Sizes.Threshold()
 	for i := number * itemsAnUpdate; i < (number+1)*itemsAnUpdate; i++ {
 		p.Entries = append(p.Entries, rules.Entry{Item: numbered("popular", j.Epoch, i), CountedIn: j.Epoch, Count: threshold})
@@ -134,12 +141,16 @@ func fullUpdate(w *rulestest.Network, j *rules.Jury, number int) wire.Message {
 			p.Entries = append(p.Entries, rules.Entry{Item: numbered("popular", j.Epoch-1, i), CountedIn: j.Epoch, Count: 2 * threshold})
 		}
 	}
+	return certified(w, j, p)
+}
+
+func certified(w *rulestest.Network, j *rules.Jury, p rules.Proposal) rules.Update {
 	vote, votes := w.Vote(0, p), map[int][]byte{}
 	for rank := range j.Majority() {
 		votes[rank] = vote
 	}
 	certificate, _ := w.Certify(j, votes)
-	return rules.Update{Proposal: p, Certificate: certificate}.Message()
+	return rules.Update{Proposal: p, Certificate: certificate}
 }
 
 // fullBatch has each report of another item, which is what costs a tally most.

@@ -167,12 +167,9 @@ func TestSevenOperatorsWhoTrustNobody(t *testing.T) {
 	follower.await(`^reported; score=1; .*age_s=`, func() string { return follower.scan(cruises) })
 	follower.await(`^NXDOMAIN Count: 0 127.0.0.3 Count: 1$`, func() string { return follower.ports(framed) + " " + follower.ports(spam) })
 
-	// Nor do a few claims hide that a message was popular.
+	// Nor do a few claims hide that a message was popular. They count with the window's five.
 	receive(watches, founders[:4]...)
-	follower.awaitOutput("tallyfold check --dir node "+spam, `reported: 4 holders.*remembered: it was listed`)
-	if header, ports := follower.scan(watches), follower.ports(spam); !strings.HasPrefix(header, "remembered; score=2") || ports != "127.0.0.3 Count: 1" {
-		t.Errorf("once it is reported again, the header is %q, and the ports say %q", header, ports)
-	}
+	follower.awaitOutput("tallyfold check --dir node "+spam, ` popular: 9 holders by claim`)
 }
 
 func TestOneGatewayListsNothing(t *testing.T) {

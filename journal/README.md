@@ -25,6 +25,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [second-protocol](second-protocol.md) | why the first was replaced, and by what |
 | [one-queue-for-confirmed-mail](one-queue-for-confirmed-mail.md) | a holder keeps mail until it is saved, and refuses what has no room |
 | [late-proofs](late-proofs.md) | a committee proves what is unlisted, however late |
+| [the-lease](the-lease.md) | why a new listing waits, and for how long |
 | [what-protocol-7-costs](what-protocol-7-costs.md) | those two under `siege`, and the checks of long faults |
 | [popular-and-reported](popular-and-reported.md) | why claims are the default, with two statuses; and stamps need several sources |
 | [clearing](clearing.md) | one signed list for each signer, beside the core, to withdraw a wrong listing |
@@ -349,7 +350,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | O3, X5 | [Authorities with full disks showed a quorum, and SIGHUP ended one](bugs/stuck-authorities-showed-a-quorum.md) |
 | V1 | [Two liars could get every honest witness banned](bugs/swapped-votes-got-honest-witnesses-banned.md) |
 | C4, H17, H14, H5 | [The bar followed the versions that were at hand](bugs/the-bar-followed-the-versions-at-hand.md) |
-| | [The checker dates claims by its own clock (U37): open](bugs/the-checker-dates-claims-by-its-own-clock.md) |
+| | [The checker dates claims by its own clock (U37)](bugs/the-checker-dates-claims-by-its-own-clock.md) |
 | E27, X8 | [The export had a listing twice, and no SOA](bugs/the-export-had-a-listing-twice.md) |
 | E10 | [The trap split a spam, and bounced it](bugs/the-trap-split-and-bounced-a-spam.md) |
 | J23 | [Two reboots, with two of seven away, stopped all tallies](bugs/two-reboots-stopped-all-tallies.md) |

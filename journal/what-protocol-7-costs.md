@@ -32,5 +32,5 @@ The scene's first three forms passed at 32c8f12. Its relays were cut off togethe
 
 ## Not begun: a lease on denials
 
-A28, P11 and T27 need a listing to be held back until no node can deny it. A node that gets only heartbeats denies for 7 s (`params.Firm`), so by reading no shorter lease passes the stricter test.
+A28, P11 and T27 have since got [a lease](the-lease.md). They need a listing to be held back until no node can deny it. A node that gets only heartbeats denies for 7 s (`params.Firm`), so by reading no shorter lease passes the stricter test.
 That is most of promise 1's deadline with epochs of 4 s, and longer than an entry lives with epochs of 2 s. A way round it, untried, is to show a listing at once when every member has announced it. That leaves followers out.

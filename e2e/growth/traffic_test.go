@@ -11,6 +11,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/e2e/traffic"
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
@@ -76,7 +77,7 @@ func pick(peers []*machine, most int) []*machine {
 	return peers[:min(most, len(peers))]
 }
 
-// message delivers a new one to some peers, and asks about it an epoch later.
+// message delivers a new one to some peers, asks about it an epoch later, and looks it up after the lease.
 func (tr *mail) message() {
 	fingerprint := fmt.Sprintf("%016x%016x", rand.Uint64(), rand.Uint64())
 	began, first := tr.now(), tr.epoch()
@@ -93,21 +94,31 @@ func (tr *mail) message() {
 			staying, reportedIn[m] = append(staying, m), answer.Results[0].ReportEpoch
 		}
 	}
-	select {
-	case <-time.After(tr.period):
-	case <-tr.Ctx.Done():
+	if !tr.sleep(tr.period) {
 		return
 	}
-	for i, m := range pick(tr.serving(tr.epoch(), tr.epoch()+1), askers) {
-		tr.lookUp(m, fingerprint, began, len(staying), len(holders))
-		if i == 0 {
-			tr.Go(func() { tr.audit(m, fingerprint, began, holders) })
-		}
+	for _, m := range pick(tr.serving(tr.epoch(), tr.epoch()+1), 1) {
+		tr.Go(func() { tr.audit(m, fingerprint, began, holders) })
 	}
 	for _, m := range pick(staying, 1) {
 		for later := range uint64(rules.Hold) {
 			tr.Go(func() { tr.awaitSaved(m, fingerprint, began, reportedIn[m]+later) })
 		}
+	}
+	if tr.sleep(params.Lease(tr.period)) {
+		for _, m := range pick(tr.serving(tr.epoch(), tr.epoch()+1), askers) {
+			tr.lookUp(m, fingerprint, began, len(staying), len(holders))
+		}
+	}
+}
+
+// sleep says whether the traffic is still wanted after so long.
+func (tr *mail) sleep(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-tr.Ctx.Done():
+		return false
 	}
 }
 

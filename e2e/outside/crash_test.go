@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/lab/cluster"
 )
 
@@ -97,7 +98,7 @@ func TestNoProposersCanStopTheRest(t *testing.T) {
 }
 
 // goesOnWithout pauses some peers before an epoch. The epoch must begin, and list
-// an item of every committee's, with time to spare before the next would.
+// an item of every committee's, with time to spare before the next would, but for the lease.
 func (n *network) goesOnWithout(c *cluster.Cluster, paused []int, epoch uint64) {
 	n.t.Helper()
 	if len(paused) == 0 || 3*len(paused) > len(n.all()) {
@@ -110,6 +111,6 @@ func (n *network) goesOnWithout(c *cluster.Cluster, paused []int, epoch uint64) 
 	n.must(within(time.Until(deadline), rest, n.reached(epoch)))
 	messages := oneForEachCommittee(c, fmt.Sprint("in epoch ", epoch))
 	n.must(each(span(0, len(messages)), func(i int) error {
-		return n.flags(messages[i], rest[:popularAt], rest, time.Until(deadline))
+		return n.flags(messages[i], rest[:popularAt], rest, time.Until(deadline)+params.Lease(n.epoch))
 	}))
 }

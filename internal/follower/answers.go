@@ -56,7 +56,7 @@ func (*Follower) AskTally(clock.Time, evidence.Item, uint64) (question uint64, e
 
 // Certificate returns that of a listed item's entry.
 func (f *Follower) Certificate(item evidence.Item) (peer.Certificate, bool) {
-	entry, listed := f.feed.List.Lookup(item)
+	entry, listed := f.feed.List.Certified(item)
 	if !listed {
 		return peer.Certificate{}, false
 	}

@@ -1,7 +1,7 @@
 # A roster change made the smaller side of a split the larger, and it denied listings (T26, T27, T30, T31, T32, T43, T44, T45, T46, T47)
 
 **Tests:** `TestTheSmallerSideOfASplitDeniesNothingOnceAVersionMakesItTheLarger` and `TestAVersionThatDropsALostMajorityEndsTheDoubtAtOnce`, in `internal/lab/ambush`.
-T27 is open: `TestPeersThatAreCutOffFromAVersionDenyNothingThatItsNewMajorityLists`.
+T27 is fixed by [the lease](../the-lease.md), for splits of under sixteen epochs: `TestPeersThatAreCutOffFromAVersionDenyNothingThatItsNewMajorityLists`.
 
 **How it showed.** Nine members were split five to four, and the five listed a campaign. A version then began in which two of the five had left, or two had joined beside the four.
 The smaller side became current, and said `not_popular` until the heal. If the five had not got the version, both sides went on for good, and denied each other's listings.
@@ -34,7 +34,7 @@ So does one for four epochs, if most of the old version's members restart as the
 The empty disk sees all who are now members, and so is sure. We tried not to let that count while some have left. The test then passed, but a version that drops a lost majority no longer ended the doubt at once.
 With the rule only where the old version had updates in its last two epochs, both passed. But a peer that learns late that most have left was then stale (`TestAPeerWithAnOldRosterDoesNotKeepWhatFormerMembersList`), so it was taken out. A narrower rule may exist.
 
-**Still open (T27).** The five see just what they would if the four were down and no version had been made, and must then answer. So they deny what the rest list, as in [D37](dropped-peers-answered-before-they-had-asked.md).
+**What was left (T27).** The five see just what they would if the four were down and no version had been made, and must then answer. So they deny what the rest list, as in [D37](dropped-peers-answered-before-they-had-asked.md).
 The rest could refuse to list, but they see just what they would if the five were gone for good, and then no version could revive a network.
 For the same reason the rest deny the five's listings if the version drops some of those and begins three epochs or more into the cut. They also do so once their 15 epochs of doubt are over, if the split lasts that long. A follower [shares its hosts' doubt](a-follower-denied-what-its-hosts-doubted.md).
 
@@ -42,4 +42,4 @@ For the same reason the rest deny the five's listings if the version drops some 
 
 ## Since then
 
-T46 and T47 are **fixed** by [closing heads](../heads.md), which replace all the rules above. T27 stays.
+T46 and T47 are **fixed** by [closing heads](../heads.md), which replace all the rules above.

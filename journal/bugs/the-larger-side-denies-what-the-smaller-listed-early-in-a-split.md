@@ -1,12 +1,12 @@
 # The larger side of a split denies what the smaller listed just after it (A28)
 
-**Open; no full fix is possible.** Test: `ambush.TestTheLargerSideDeniesNothingThatTheSmallerListedEarlyInASplit`.
+**Fixed** by [the lease](../the-lease.md): the smaller side makes no head, so it shows nothing. Test: `ambush.TestTheLargerSideDeniesNothingThatTheSmallerListedEarlyInASplit`.
 
 **How it showed.** 30 of 72 peers, with most of the epoch's jury, were cut off silently and listed an item at once. They were stale 4.5 s later. From the next epoch the other 42 were current, and denied it.
 
 **Cause.** A cut takes 4.5 s to notice, and one epoch's jury need share nobody with the next.
 
-**Why no fix.** Take a second run, in which the smaller side crashes at the instant of the cut, before it gets the mail. The larger side has the same disks and gets the same messages in both, so it answers alike.
+**Why we had thought that there was no fix.** Take a second run, in which the smaller side crashes at the instant of the cut, before it gets the mail. The larger side has the same disks and gets the same messages in both, so it answers alike.
 If it is 62% of the network, promise 4 has it current in the second run, so it says `not_popular` in both. No rule changes that answer. One can only keep the smaller side from giving its own, which is true.
 
 **Tried:** just that. A peer showed an entry only once it had a checkpoint timed some seconds later, which a side that has noticed the cut does not make. With 2 s the test failed as before. With 5 s it passed, since nobody listed the item.

@@ -58,7 +58,7 @@ func (s *stage) head(c *transcript.Command) {
 }
 
 func (s *stage) lookup(c *transcript.Command) {
-	e, listed := s.Feed.List.Lookup(roletest.Item(c.Int("1", 0)))
+	e, listed := s.Feed.List.Certified(roletest.Item(c.Int("1", 0)))
 	switch u, found := s.Find(e); {
 	case !listed:
 		c.Printf("not listed")

@@ -30,7 +30,7 @@ func (l *List) Withdraw(entries []Entry, others *List) {
 	l.losses++
 	before, lowered := map[evidence.Item]Entry{}, map[uint64]map[evidence.Item]Entry{}
 	for _, e := range entries {
-		before[e.Item], _ = l.best(keyOf(e.Item), 0)
+		before[e.Item], _ = l.bestShown(keyOf(e.Item))
 		if lowered[e.CountedIn] == nil {
 			lowered[e.CountedIn] = map[evidence.Item]Entry{}
 		}
@@ -42,7 +42,7 @@ func (l *List) Withdraw(entries []Entry, others *List) {
 		}
 	}
 	for _, item := range slices.Sorted(maps.Keys(before)) {
-		if after, listed := l.best(keyOf(item), 0); after != before[item] {
+		if after, listed := l.bestShown(keyOf(item)); after != before[item] {
 			if l.changed(after); !listed {
 				l.items--
 			}
@@ -60,8 +60,11 @@ func (l *List) isDisputed(item evidence.Item) bool {
 
 // Withdrawn says whether an item is disputed, and not listed.
 func (l *List) Withdrawn(item evidence.Item) bool {
-	_, listed := l.Lookup(item)
-	return !listed && l.isDisputed(item)
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	_, has := l.best(keyOf(item), 0)
+	_, disputed := l.disputed[item]
+	return disputed && !has
 }
 
 // with returns a copy of a table in which some items have lower counts, or none.
@@ -76,8 +79,8 @@ func (t *table) with(entries map[evidence.Item]Entry) *table {
 		if e.Count > 0 {
 			c.add(k, e)
 		}
-		if settled := t.settled(k); e.Count > 0 && settled > 0 {
-			c.settle(k, settled)
+		for g := range stages {
+			c.pass(g, k, t.entryAt(g, k).Count)
 		}
 	}
 	return c

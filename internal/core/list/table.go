@@ -15,7 +15,7 @@ const (
 	chunkBytes = 4 << 10
 	minSlots   = 16
 	// maxCount is far more holders than a roster has peers.
-	maxCount = 1<<24 - 1
+	maxCount = 1<<23 - 1
 )
 
 // seed keeps those who choose fingerprints from choosing slots. Nothing that
@@ -41,8 +41,8 @@ type table struct {
 	last   strings.Builder // of the last chunk
 	slots  []slot          // open-addressed, and at most four fifths full
 	used   int
-	// lower has, by place, the settled count of each item that is raised above one.
-	lower map[uint32]int
+	// lower has, by stage and place, the count that has passed it, where a higher one has not.
+	lower [stages]map[uint32]int
 	// lateBy has that of each entry which has one, by place.
 	lateBy map[uint32]uint64
 	// order has places, by item. Readers of pages keep it, so it costs nothing where there are none.
@@ -50,22 +50,31 @@ type table struct {
 	ordering sync.Mutex
 }
 
-// A slot has 32 bits of an item's place in the chunks, 7 of its hash, the bit raised, and 24 of its count. An empty one is 0.
+// A slot has 32 bits of an item's place in the chunks, 7 of its hash, one for each stage, and 23 of its count. An empty one is 0.
 type slot uint64
 
-// raised says that a slot's count is not settled.
-const raised slot = 1 << 24
+// A stage is one that a count passes after it is added. Each makes a list of its own, which takes next to no memory while it is nearly the whole.
+type stage int
+
+const (
+	settled stage = iota
+	shown
+	stages
+)
+
+// bit is set in a slot whose count has yet to pass the stage.
+func (g stage) bit() slot { return 1 << (23 + g) }
 
 func (s slot) place() uint32 { return uint32(s >> 32) }
 func (s slot) tag() byte     { return byte(s>>24) &^ 1 }
 func (s slot) count() int    { return int(s & maxCount) }
 
 func newSlot(place uint32, k key, count int) slot {
-	return slot(place)<<32 | slot(k.tag())<<24 | raised | slot(min(count, maxCount))
+	return slot(place)<<32 | slot(k.tag())<<24 | settled.bit() | shown.bit() | slot(min(count, maxCount))
 }
 
 func newTable(epoch uint64) *table {
-	return &table{epoch: epoch, slots: make([]slot, minSlots), lower: map[uint32]int{}, lateBy: map[uint32]uint64{}}
+	return &table{epoch: epoch, slots: make([]slot, minSlots), lower: [stages]map[uint32]int{{}, {}}, lateBy: map[uint32]uint64{}}
 }
 
 // find returns the item's slot, or the empty one where it belongs.
@@ -81,9 +90,11 @@ func (t *table) find(k key) *slot {
 }
 
 // entry returns an item's, which has a count of 0 if the table lacks it.
-func (t *table) entry(k key) Entry {
+func (t *table) entry(k key) Entry { return t.entryIn(*t.find(k), k) }
+
+func (t *table) entryIn(s slot, k key) Entry {
 	e := Entry{Item: k.item, CountedIn: t.epoch}
-	if s := *t.find(k); s != 0 {
+	if s != 0 {
 		e.Count, e.LateBy = s.count(), t.lateBy[s.place()]
 	}
 	return e
@@ -108,32 +119,36 @@ func (t *table) raise(k key, count int) evidence.Item {
 	if *s == 0 {
 		*s = newSlot(t.store(k.item), k, count)
 	} else if count > s.count() {
-		if *s&raised == 0 {
-			t.lower[s.place()] = s.count()
+		for g := range stages {
+			if *s&g.bit() == 0 {
+				t.lower[g][s.place()] = s.count()
+			}
 		}
 		*s = newSlot(s.place(), k, count)
 	}
 	return t.itemAt(s.place())
 }
 
-// settle makes an item's settled count at least the given one, but no higher than its count.
-func (t *table) settle(k key, count int) {
+// pass makes an item's count at a stage at least the given one, but no higher than its count.
+func (t *table) pass(g stage, k key, count int) {
 	switch s := t.find(k); {
-	case *s&raised == 0:
+	case *s&g.bit() == 0, count <= 0:
 	case count >= s.count():
-		*s &^= raised
-		delete(t.lower, s.place())
+		*s &^= g.bit()
+		delete(t.lower[g], s.place())
 	default:
-		t.lower[s.place()] = max(t.lower[s.place()], count)
+		t.lower[g][s.place()] = max(t.lower[g][s.place()], count)
 	}
 }
 
-func (t *table) settled(k key) int {
+// entryAt is entry for the count that has passed a stage.
+func (t *table) entryAt(g stage, k key) Entry {
 	s := *t.find(k)
-	if s&raised != 0 {
-		return t.lower[s.place()]
+	e := t.entryIn(s, k)
+	if s&g.bit() != 0 {
+		e.Count = t.lower[g][s.place()]
 	}
-	return s.count()
+	return e
 }
 
 func (t *table) grow() {

@@ -25,8 +25,8 @@ func (l *List) Top(match func(evidence.Item) bool, limit int) (top []Entry, matc
 			if !match(item) {
 				continue
 			}
-			e, _ := l.best(keyOf(item), 0)
-			if e.CountedIn != t.epoch {
+			e, listed := l.bestShown(keyOf(item))
+			if !listed || e.CountedIn != t.epoch {
 				continue // It is met in that epoch's table too.
 			}
 			if matches++; byRank(e, last) > 0 {

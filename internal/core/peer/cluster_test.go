@@ -173,7 +173,7 @@ func (c *cluster) fresh(n *node) bool { return n.Standing().Stale(c.now(n)) == "
 
 func lists(item evidence.Item, count int) func(*node) bool {
 	return func(n *node) bool {
-		e, _ := n.List().Lookup(item)
+		e, _ := n.List().Certified(item)
 		return e.Count >= count
 	}
 }

@@ -58,7 +58,7 @@ func signAsFormerMembers(t *testing.T, epochsLater uint64) {
 	for range 100 {
 		check(t, c.tick())
 	}
-	if e, listed := members[stay-1].List().Lookup(entry.Item); listed {
+	if e, listed := members[stay-1].List().Certified(entry.Item); listed {
 		t.Errorf("in epoch %d, %d peers that left in epoch %d have listed a stamped item with %d holders; it has none", p.Epoch, len(votes), change, e.Count)
 	}
 	check(t, c.until(members, c.fresh))

@@ -196,7 +196,7 @@ func (s *stage) sighting(c *transcript.Command, n *node) string {
 
 // lookup checks a listed item's certificate, as a stranger could.
 func (s *stage) lookup(c *transcript.Command, n *node) string {
-	e, listed := n.List().Lookup(itemOf(c.Int("1", 0)))
+	e, listed := n.List().Certified(itemOf(c.Int("1", 0)))
 	if !listed {
 		return "not listed"
 	}

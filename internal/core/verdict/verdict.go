@@ -163,6 +163,8 @@ func (e Evidence) isFirm() bool {
 	switch {
 	case e.Now.Mono > e.Firm.FreshUntil():
 		return false
+	case e.Now.Mono > e.Newest.Came+params.Lease(e.Genesis.Epoch) && !e.VouchedByHalf: // One that hears half of all would notice a cut as soon.
+		return false
 	case e.Newest == e.Firm:
 		return e.Now.Mono <= e.Firm.Came+params.Firm
 	}

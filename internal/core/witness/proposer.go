@@ -99,7 +99,7 @@ func (w *Witness) open(now role.Moment, kind int) bool {
 		return false
 	}
 	head := rules.Proposal{Period: v.Period(now.Epoch), Jury: kind, Time: now.Wall.Truncate(time.Millisecond), Proposer: w.seat.Self}
-	head.Names = w.book.Names(max(now.Mono-params.NameAfter, w.owedSince()), now.Epoch)
+	head.Names = w.book.Names(max(now.Mono-min(params.NameAfter, w.ballotTime(now)), w.owedSince()), now.Epoch)
 	if kind == rules.ClosingHead { // Others may have closed later.
 		head.Names = w.book.Names(now.Mono, now.Epoch)
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -52,7 +51,7 @@ func TestAPeerThatWakesDeniesNothingThatWasListedMeanwhile(t *testing.T) {
 	late := a.Hold(scene.To(sleeper))
 	a.peers[sleeper].paused = true // Its links stay up.
 	a.deliver(item, others...)
-	if a.run(2500 * time.Millisecond); !a.flagged(item, others...) {
+	if a.run(2500 * time.Millisecond); !a.certified(item, others...) {
 		t.Fatalf("the others say %v", a.verdicts(item, others...))
 	}
 	a.peers[sleeper].paused = false
@@ -83,7 +82,7 @@ func TestAPeerWhoseDiskCannotKeepTheListDeniesNothing(t *testing.T) {
 				a.peers[victim].Synced(errors.New("no space left on device"))
 			}
 			a.deliver(item, others...)
-			if !a.within(5*time.Second, func() bool { return a.flagged(item, others...) }) {
+			if !a.within(5*time.Second, func() bool { return a.certified(item, others...) }) {
 				t.Fatalf("the others say %v", a.verdicts(item, others...))
 			}
 			if a.run(tc.grace); a.within(10*time.Second, denies) {
@@ -165,9 +164,6 @@ func TestACutInOneDirectionIsNoticedAsSoonAsAnyOther(t *testing.T) {
 
 // A lookup asks nobody, and a silent link cannot at once be told from an idle one.
 func TestAPeerDeniesNothingThatIsListedEarlyInACut(t *testing.T) {
-	if knownbug.Open(t, "P11", `into its cut, it denies a listed item`) {
-		return
-	}
 	a := newArena(t, 34, time.Minute)
 	alone, others, item := a.honest[0], a.honest[1:], a.item(evidence.Stamp)
 	a.run(3 * time.Second)

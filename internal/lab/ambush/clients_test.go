@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/answer"
@@ -75,9 +76,30 @@ func (w *world) flagged(item evidence.Item, ids ...roster.ID) bool {
 	return 100*w.verdicts(item, ids...)["popular"] >= 95*len(ids)
 }
 
-// count returns the count with which the last peer lists an item, or 0.
+// certifiedAt counts the peers that call an item popular, or are current and wait only for the lease on its denials to end.
+func (w *world) certifiedAt(item evidence.Item, ids ...roster.ID) (peers int) {
+	for _, id := range ids {
+		l := w.peers[id].List()
+		if e, has := l.Certified(item); has && !l.Bars().Reported(e) && !w.stale(id) {
+			peers++
+		}
+	}
+	return peers
+}
+
+// certified is flagged for a test that times a jury, or strikes before the lease is over.
+func (w *world) certified(item evidence.Item, ids ...roster.ID) bool {
+	return 100*w.certifiedAt(item, ids...) >= 95*len(ids)
+}
+
+// lease returns the longest that a calm network holds a certified entry.
+func (w *world) lease() time.Duration {
+	return params.Lease(w.Genesis.Epoch) + params.HeadSpread + params.NameAfter
+}
+
+// count returns the highest count of an item that the last peer has a certificate for, or 0.
 func (w *world) count(item evidence.Item) int {
-	entry, _ := w.peers[len(w.peers)-1].List().Lookup(item)
+	entry, _ := w.peers[len(w.peers)-1].List().Certified(item)
 	return entry.Count
 }
 
@@ -145,7 +167,7 @@ func townCounts(t peer.Tally, liars []roster.ID) (counts []int) {
 // wantListed gives an item the two epochs of promise 1.
 func (w *world) wantListed(item evidence.Item, at roster.ID, holders int) {
 	w.Helper()
-	listed := func() bool { _, listed := w.peers[at].List().Lookup(item); return listed }
+	listed := func() bool { _, listed := w.peers[at].List().Certified(item); return listed }
 	if !w.within(2*w.Genesis.Epoch, listed) {
 		w.Errorf("promise 1: an item with %d honest, running holders is not listed after two epochs (need is %d; stale: %v)",
 			holders, w.Roster.Sizes.Need, w.stale(at))

@@ -73,7 +73,7 @@ func TestSavedReportsAreListedHoweverLateAJuryWorks(t *testing.T) {
 				stall.Lift()
 				for _, item := range items {
 					var e rules.Entry
-					w.await("the count", 2*epoch, func() bool { e, _ = w.peers[12].List().Lookup(item); return e.Count == len(holders) })
+					w.await("the count", 2*epoch, func() bool { e, _ = w.peers[12].List().Certified(item); return e.Count == len(holders) })
 					if !w.Counts(2, e.HeldIn()) || e.CountedIn+1 < w.epoch() {
 						t.Errorf("in epoch %d the reports of epoch 2 are listed as %+v", w.epoch(), e)
 					}
@@ -123,7 +123,7 @@ func TestLiarsCannotListALapsedItemAgain(t *testing.T) {
 		item := a.item(evidence.Stamp)
 		proof := a.proof(item, a.honest[:4])
 		a.deliver(item, a.honest[:4]...)
-		a.wantListed(item, a.honest[0], 4)
+		a.await("the listing", 2*a.Genesis.Epoch, func() bool { return a.flagged(item, a.honest[0]) })
 		a.await("it to lapse", 8*a.Genesis.Epoch, func() bool { return a.status(a.honest[0]).Listed == 0 })
 		a.wipe(a.honest[5])
 		a.await("the empty disk to be filled", 20*time.Second, func() bool { return !a.stale(a.honest[5]) })

@@ -37,7 +37,7 @@ func TestAJurorThatStoresNothingMakesNoListingThatOthersDeny(t *testing.T) {
 		item := a.item(evidence.Stamp)
 		a.deliver(item, first...)
 		a.run(4 * time.Second)
-		_, listed := a.peers[first[0]].List().Lookup(item)
+		_, listed := a.peers[first[0]].List().Certified(item)
 		var late []func()
 		for _, id := range first {
 			late = append(late, a.snapshot(id))

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -86,14 +85,15 @@ func TestNeitherHalfOfASplitDeniesWhatTheOtherLists(t *testing.T) {
 
 // The smaller side lists before it can know of the cut. The larger sees just what it would if the others had crashed.
 func TestTheLargerSideDeniesNothingThatTheSmallerListedEarlyInASplit(t *testing.T) {
-	if knownbug.Open(t, "A28", `the larger side says map\[not_popular`) {
-		return
-	}
 	a, first, second := splitBetweenJuries(t, 30, false)
 	item := a.item(evidence.Stamp)
 	if a.deliver(item, first...); a.deniesWhatIsListed(item, 2*halvesEpoch) {
 		t.Errorf("the larger side says %v; the smaller says %v", a.verdicts(item, second...), a.verdicts(item, first...))
 	}
+	a.parted = nil
+	a.LiftAll()
+	a.relink()
+	a.awaitUndenied(item, 2*halvesEpoch, a.Roster.IDs())
 }
 
 // A peer whose mates are all on its side hears most of its neighbours, so both sides are connected.

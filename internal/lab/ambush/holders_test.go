@@ -20,7 +20,7 @@ func TestLiarsCannotListWhatHardlyAnyHonestPeerHolds(t *testing.T) {
 			item, liars := a.item(scheme), a.liars[:a.Roster.Sizes.Threshold()]
 			a.deliver(item, liars...)
 			a.run(10 * time.Second)
-			if got := a.verdicts(item, a.honest...); got["popular"] > 0 {
+			if got := a.verdicts(item, a.honest...); a.certifiedAt(item, a.honest...) > 0 {
 				t.Errorf("%d liars and no honest peer hold the item, and the honest peers say %v", len(liars), got)
 			}
 		})

@@ -241,7 +241,7 @@ func TestLateMailCountsInItsOwnEpochsWithoutAWindow(t *testing.T) {
 				w.run(time.Duration(tc.epochs) * w.Genesis.Epoch)
 				w.setApart()
 				w.wantListed(item, asker, 4)
-				if entry, _ := w.peers[asker].List().Lookup(item); entry.HeldIn() > 2 {
+				if entry, _ := w.peers[asker].List().Certified(item); entry.HeldIn() > 2 {
 					t.Errorf("mail of epoch 1 is counted in epoch %d", entry.HeldIn())
 				}
 				if today := townHolders(w.tally(asker, item, w.epoch())); len(today) > 0 {

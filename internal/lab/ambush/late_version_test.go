@@ -105,7 +105,7 @@ func TestFormerMembersAloneListNothingByOverdueClaims(t *testing.T) {
 	w.kill(gone...)
 	w.parted = nil
 	w.relink()
-	if w.within(3*epoch, func() bool { _, listed := w.peers[0].List().Lookup(item); return listed }) {
+	if w.within(3*epoch, func() bool { _, listed := w.peers[0].List().Certified(item); return listed }) {
 		t.Error("an item that only former members have claimed is listed")
 	}
 	w.wantHolder(0, item, w.epoch(), 8)

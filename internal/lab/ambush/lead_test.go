@@ -16,10 +16,10 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// slowestListing gives four of some peers a new item in every other step, and returns the longest that one took to be flagged.
+// slowestListing gives four of some peers a new item in every other step, and returns the longest that one took to be certified.
 func (a *world) slowestListing(d time.Duration, up []roster.ID, delivered func(evidence.Item)) (slowest time.Duration) {
 	waiting, until := map[evidence.Item]time.Duration{}, a.elapsed+d
-	a.await("every item is flagged", d+params.Fresh, func() bool {
+	a.await("every item is certified", d+params.Fresh, func() bool {
 		if turn := int(a.elapsed / step); a.elapsed < until && turn%2 == 0 {
 			item := a.item(evidence.Stamp)
 			a.deliver(item, up[turn%(len(up)-4):][:4]...)
@@ -27,7 +27,7 @@ func (a *world) slowestListing(d time.Duration, up []roster.ID, delivered func(e
 			delivered(item)
 		}
 		for item, since := range waiting {
-			if slowest = max(slowest, a.elapsed-since); a.flagged(item, up...) {
+			if slowest = max(slowest, a.elapsed-since); a.certified(item, up...) {
 				delete(waiting, item)
 			}
 		}

@@ -300,11 +300,11 @@ func (s *stage) checkList() {
 	s.Helper()
 	list := s.peers[s.honest[0]].List()
 	for _, item := range s.campaigns {
-		if entry, listed := list.Lookup(item); !listed || entry.Count > len(s.honest) {
+		if entry, listed := list.Certified(item); !listed || entry.Count > len(s.honest) {
 			s.Errorf("a campaign with %d holders is listed with %d", len(s.honest), entry.Count)
 		}
 	}
-	if _, listed := list.Lookup(s.rare); listed {
+	if _, listed := list.Certified(s.rare); listed {
 		s.Error("the rare item is listed")
 	}
 }

@@ -93,8 +93,9 @@ func TestAPeerThatCatchesUpByHashKeepsWhatItShowedAndServesNoFalseCertificate(t 
 	if checked := a.status(victim).Counters["updates"]; lies < 10 || checked > 100 {
 		t.Fatalf("setting up: it was told %d lies, and has checked %d updates", lies, checked)
 	}
-	if a.restart(victim); a.peers[victim].List().Len() != len(items) {
-		t.Fatalf("after a crash it lists %d of %d items", a.peers[victim].List().Len(), len(items))
+	a.restart(victim)
+	if kept := slices.Collect(a.peers[victim].List().Counted); len(kept) != len(items) {
+		t.Fatalf("after a crash it lists %d of %d items", len(kept), len(items))
 	}
 	a.wipe(a.honest[1])
 	a.run(time.Minute)
@@ -105,7 +106,7 @@ func TestAPeerThatCatchesUpByHashKeepsWhatItShowedAndServesNoFalseCertificate(t 
 			rulestest.Must(a.VerifyUpdate(c.Jury, c.Update))
 		}
 	}
-	if _, listed := a.peers[victim].List().Lookup(framed.Item); listed {
+	if _, listed := a.peers[victim].List().Certified(framed.Item); listed {
 		t.Error("it lists what no head names")
 	}
 }

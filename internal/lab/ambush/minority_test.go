@@ -41,7 +41,7 @@ func TestAPeerAwaitsTheAbsentThoughACutAndAnOutageWereBothShort(t *testing.T) {
 	a.parted = func(x, y roster.ID) bool { return slices.Contains(cut, x) != slices.Contains(cut, y) }
 	a.relink()
 	lost := a.item(evidence.Stamp)
-	if a.deliver(lost, rest...); !a.within(5*time.Second, func() bool { return a.flagged(lost, rest...) }) {
+	if a.deliver(lost, rest...); !a.within(5*time.Second, func() bool { return a.certified(lost, rest...) }) {
 		t.Fatal("the rest list nothing")
 	}
 	a.kill(rest...)
@@ -74,7 +74,7 @@ func TestNeighboursThatHaveNoticedNoCutDoNotVouchForAnOldDisk(t *testing.T) {
 	a.Drop(scene.Across(cut...))
 	lost := a.item(evidence.Stamp)
 	a.deliver(lost, rest...)
-	a.await("the listing", 5*time.Second, func() bool { return a.flagged(lost, victim) })
+	a.await("the listing", 5*time.Second, func() bool { return a.certified(lost, victim) })
 	a.kill(rest...)
 	a.LiftAll()
 	for _, restore := range restores {

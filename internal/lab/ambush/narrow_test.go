@@ -33,7 +33,7 @@ func TestLiarsWhoSignOnlyListingsKeepNoCountLow(t *testing.T) {
 	item := a.item(evidence.Stamp)
 	a.deliver(item, a.honest...)
 	low := func(id roster.ID) bool {
-		e, _ := a.peers[id].List().Lookup(item)
+		e, _ := a.peers[id].List().Certified(item)
 		return e.Count < len(a.honest)
 	}
 	a.await("every honest peer has the whole count", a.Genesis.Epoch, func() bool { return !slices.ContainsFunc(a.honest, low) })
@@ -57,7 +57,7 @@ func (w *world) timeListing() (item evidence.Item, took time.Duration) {
 
 func (w *world) allCount(item evidence.Item, least int) bool {
 	return !slices.ContainsFunc(w.peers, func(p *node) bool {
-		e, _ := p.List().Lookup(item)
+		e, _ := p.List().Certified(item)
 		return !p.down && e.Count < least
 	})
 }

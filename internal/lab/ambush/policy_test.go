@@ -137,7 +137,7 @@ func (c crossing) play(t *testing.T) (w *world, item evidence.Item, five, rest [
 	}
 	item = w.claimAt(0)
 	w.deliver(item, five...)
-	w.await("the listing", 5*time.Second, func() bool { return w.verdicts(item, five...)["popular"] == len(five) })
+	w.await("the listing", 5*time.Second, func() bool { return w.certifiedAt(item, five...) == len(five) })
 	if !c.stopsEarly {
 		w.run(w.Genesis.StartOf(4).Sub(w.wall()))
 	}
@@ -232,15 +232,15 @@ func TestAPowerCutJustAfterAVersionLeavesNoDoubtOnceAllAreBack(t *testing.T) {
 
 // The five see just what they would if the four were down.
 func TestPeersThatAreCutOffFromAVersionDenyNothingThatItsNewMajorityLists(t *testing.T) {
-	if knownbug.Open(t, "T27", `the five say map\[not_popular:5\]`) {
-		return
-	}
 	w, _, five, rest := crossing{joins: true, madeInCut: true}.play(t)
 	item := w.claimAt(0)
 	w.deliver(item, rest...)
 	if w.run(30 * time.Second); w.verdicts(item, rest...)["popular"] > 0 && w.verdicts(item, five...)["not_popular"] > 0 {
 		t.Errorf("of an item that the rest list, the five say %v", w.verdicts(item, five...))
 	}
+	w.parted = nil
+	w.relink()
+	w.awaitUndenied(item, 2*w.Genesis.Epoch, slices.Concat(five, rest))
 }
 
 // Five of nine are gone for good, and a version drops them.
@@ -322,7 +322,7 @@ func TestAHolderWithTwoKeysCountsOnce(t *testing.T) {
 		}
 	}
 	w.save(item, 1, 2)
-	if w.within(w.Genesis.Epoch/2, func() bool { return w.verdicts(item, 4)["popular"] > 0 }) {
+	if w.within(w.Genesis.Epoch/2, func() bool { return w.certifiedAt(item, 4) > 0 }) {
 		t.Fatal("an item with three holders is listed")
 	}
 	if got := w.tally(4, item, 3); got.Count != 3 || !got.Majority {
@@ -347,7 +347,7 @@ func TestAnEmptyDiskOnTheSmallerSideOfASplitSharesTheDoubt(t *testing.T) {
 	w.run(8 * time.Second)
 	item := w.claimAt(0)
 	w.deliver(item, five...)
-	w.await("the listing", 5*time.Second, func() bool { return w.verdicts(item, five...)["popular"] == len(five) })
+	w.await("the listing", 5*time.Second, func() bool { return w.certifiedAt(item, five...) == len(five) })
 	w.run(w.Genesis.StartOf(6).Sub(w.wall()))
 	if w.wipe(four[0]); w.within(w.Genesis.Epoch-time.Second, func() bool { return w.verdicts(item, four...)["not_popular"] > 0 }) {
 		t.Fatalf("of an item that the five have listed, the rest say %v", w.verdicts(item, four...))

@@ -34,7 +34,7 @@ func TestARecountHasTimeToFailOnceWithinAnEpoch(t *testing.T) {
 			item := w.item(evidence.Claim)
 			w.deliver(item, 2, 3, 4, 5, 6, 7, 8, 9)
 			low := func(p *node) bool {
-				e, _ := p.List().Lookup(item)
+				e, _ := p.List().Certified(item)
 				return p.id > 2 && !p.paused && e.Count < 7
 			}
 			w.await("every member to have the count", epoch-time.Second, func() bool { return failed && !slices.ContainsFunc(w.peers, low) })

@@ -63,7 +63,7 @@ func TestOnlyATrueRenewalCompletesACount(t *testing.T) {
 				a.say(liar, carrying(scene.Shares, a.Period(now), fourth), a.honest...)
 				a.run(3 * time.Second)
 				holders := townHolders(a.tally(a.honest[4], item, now))
-				if len(holders) != want || a.flagged(item, a.honest[4]) != (want == 4) {
+				if len(holders) != want || a.certified(item, a.honest[4]) != (want == 4) {
 					t.Errorf("under %v the holders are %v, and peers say %v", scheme, holders, a.verdicts(item, a.honest...))
 				}
 			}

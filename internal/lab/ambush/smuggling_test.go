@@ -119,7 +119,7 @@ func TestADripOfForgeriesHoldsNoCountDown(t *testing.T) {
 		}
 		w.run(every)
 	}
-	if entry, _ := w.peers[w.honest[0]].List().Lookup(item); 4*entry.Count < 3*len(w.honest) {
+	if entry, _ := w.peers[w.honest[0]].List().Certified(item); 4*entry.Count < 3*len(w.honest) {
 		t.Errorf("promise 1: an item with %d honest holders has a count of %d after two epochs", len(w.honest), entry.Count)
 	}
 }

@@ -83,7 +83,7 @@ func TestTheSmallerSideOfAChosenCutSoonListsNothing(t *testing.T) {
 		a.run(at)
 		item := a.item(evidence.Stamp)
 		a.deliver(item, first...)
-		if !a.within(3*time.Second, func() bool { return a.verdicts(item, first...)["popular"] > 0 }) {
+		if !a.within(3*time.Second, func() bool { return a.certifiedAt(item, first...) > 0 }) {
 			break
 		}
 		if a.within(30*time.Second, func() bool { return a.elapsed > 50*time.Second && a.verdicts(item, second...)["not_popular"] > 0 }) {

@@ -77,7 +77,7 @@ func TestAHigherCountLeavesAPopularItemPopular(t *testing.T) {
 	w.change(w.Next(3, func(d *roster.Draft) { d.ChangePolicy(w.Genesis).Distrusts = genesis.AnyClaims }))
 	w.runInto(2, 5*time.Second)
 	w.deliver(item, all[:4]...)
-	w.await("the listing", 5*time.Second, func() bool { return w.verdicts(item, all...)[client.Popular] == len(all) })
+	w.await("the listing", 5*time.Second, func() bool { return w.certifiedAt(item, all...) == len(all) })
 	w.runInto(3, 5*time.Second)
 	w.deliver(item, all[4])
 	if w.within(2*w.Genesis.Epoch, func() bool { return w.someSay(client.Reported, item, all) }) {

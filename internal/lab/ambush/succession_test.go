@@ -68,7 +68,7 @@ func TestExpelledMembersClaimsListNothing(t *testing.T) {
 			proof.Reports = append(proof.Reports, a.Report(proof.Item, holder, dated))
 		}
 		a.say(a.liars[0], a.Message(proof, change), a.honest...)
-		a.run(5 * time.Second)
+		a.run(5*time.Second + a.lease())
 		want := map[bool]string{true: "popular", false: "not_popular"}[dated < change]
 		if got := a.verdicts(proof.Item, a.honest...); got[want] < len(a.honest) {
 			t.Errorf("four peers left in epoch %d. Of an item that they claimed in epoch %d, the honest peers say %v", change, dated, got)
@@ -102,7 +102,7 @@ func TestADisputeThatIsNeverSettledStopsNoListing(t *testing.T) {
 	item, running := a.disputeAnUpdate(t, a.liars, a.honest[12:], 12, 2, nil)
 	a.denyNothing(5*time.Second, item, running)
 	a.deliver(item, running...)
-	a.run(5 * time.Second)
+	a.run(5*time.Second + a.lease())
 	a.needListing(item, running)
 }
 
@@ -202,7 +202,7 @@ func startWithAnOldRoster(t *testing.T, epochsLater uint64) {
 	// They also sign a head that names it.
 	head := a.Head(rules.BareHead, a.wall(), p.Name())
 	a.say(liar, head.With(a.HeadVotes(head, former, nil)).Message(), victim)
-	if !a.within(time.Second, func() bool { _, listed := a.peers[victim].List().Lookup(entry.Item); return listed }) {
+	if !a.within(time.Second, func() bool { _, listed := a.peers[victim].List().Certified(entry.Item); return listed }) {
 		t.Fatal("setting up: the peer did not take the update")
 	}
 	if !a.within(2*a.Genesis.Epoch, func() bool { return a.countStale(victim) == 0 }) {
@@ -210,7 +210,7 @@ func startWithAnOldRoster(t *testing.T, epochsLater uint64) {
 	}
 	a.run(a.Genesis.Epoch / 2)
 	members := a.Roster.IDs()[:stay]
-	if got := a.verdicts(entry.Item, members...); got["popular"] > 0 {
+	if got := a.verdicts(entry.Item, members...); a.certifiedAt(entry.Item, members...) > 0 {
 		t.Errorf("the peer has the new roster. Of an item that nobody has, the members say %v", got)
 	}
 	if got := a.verdicts(a.item(evidence.Stamp), victim); got["not_popular"] == 0 {

@@ -92,7 +92,7 @@ func TestAFalseCertificateAmongTrueOnesListsNothingAndHidesNothing(t *testing.T)
 	}
 	crawl(4)
 	for i, u := range updates {
-		if _, listed := a.peers[slow].List().Lookup(u.Entries[0].Item); listed != (i > 0) {
+		if _, listed := a.peers[slow].List().Certified(u.Entries[0].Item); listed != (i > 0) {
 			t.Errorf("update %d is listed: %v", i, listed)
 		}
 	}

@@ -82,7 +82,7 @@ func TestTheOnlyStampOfASecondSourceIsInEveryProof(t *testing.T) {
 		items = append(items, item)
 	}
 	w.await("the listings", 5*time.Second, func() bool {
-		return !slices.ContainsFunc(items, func(item evidence.Item) bool { return !w.allSay(client.Popular, item) })
+		return !slices.ContainsFunc(items, func(item evidence.Item) bool { return w.certifiedAt(item, w.honest...) < len(w.honest) })
 	})
 	w.await("the recounts", 20*time.Second, func() bool {
 		return !slices.ContainsFunc(items, func(item evidence.Item) bool { return w.count(item) != 57 })
@@ -96,7 +96,7 @@ func TestClaimsArePopularAsSoonAsLiarsCouldNotHaveMadeThem(t *testing.T) {
 	for i, holders := range [][]roster.ID{w.liars, w.honest[:1]} {
 		w.deliver(item, holders...)
 		w.await("the recount", params.RecountEvery(rulestest.Epoch)+5*time.Second, func() bool {
-			if said := w.verdicts(item, w.honest...); said[client.Popular] > 0 {
+			if said := w.verdicts(item, w.honest...); w.certifiedAt(item, w.honest...) > 0 {
 				t.Fatalf("with all the liars and %d other holders, honest peers say %v", i, said)
 			}
 			return w.count(item) == 32+2*i && w.allSay(client.Reported, item)
@@ -104,6 +104,6 @@ func TestClaimsArePopularAsSoonAsLiarsCouldNotHaveMadeThem(t *testing.T) {
 	}
 	w.deliver(item, w.honest[1])
 	came := w.elapsed
-	w.await("it to be popular", params.RecountEvery(rulestest.Epoch)/3, func() bool { return w.allSay(client.Popular, item) })
+	w.await("it to be popular", params.RecountEvery(rulestest.Epoch)/3, func() bool { return w.certifiedAt(item, w.honest...) == len(w.honest) })
 	t.Logf("that took %v", w.elapsed-came)
 }

@@ -55,7 +55,7 @@ func TestLiarsCannotHaveJurorsChooseOnlyOldReports(t *testing.T) {
 		}
 	}
 	a.run(5 * epoch)
-	if a.verdicts(item, a.honest...)["popular"] > 0 {
+	if a.certifiedAt(item, a.honest...) > 0 {
 		t.Fatal("setting up: the first listing has not lapsed")
 	}
 	a.liars = slices.Concat(a.liars[:1], a.liars[5:])
@@ -117,7 +117,7 @@ func TestLiarsCannotListOldMailAtItsHoldersExpense(t *testing.T) {
 	}
 	item := a.item(evidence.Claim)
 	a.deliver(item, a.honest[:4]...)
-	if !a.within(5*time.Second, func() bool { flood(); return a.flagged(item, a.honest...) }) {
+	if !a.within(5*time.Second, func() bool { flood(); return a.certified(item, a.honest...) }) {
 		t.Errorf("5 s after its delivery a campaign is %v", a.verdicts(item, a.honest...))
 	}
 }
@@ -135,7 +135,7 @@ func TestMailThatWasSavedEarlyInALongOutageIsListed(t *testing.T) {
 		t.Errorf("the tally has %v", reports)
 	}
 	w.run(8 * w.Genesis.Epoch)
-	if w.flagged(item, 4) {
+	if w.certified(item, 4) {
 		t.Error("the listing never lapses")
 	}
 }
@@ -164,7 +164,7 @@ func TestLiarsPayForTheOldCampaignsThatTheyRenew(t *testing.T) {
 	}
 	item := a.item(evidence.Stamp)
 	a.deliver(item, a.honest[:4]...)
-	if !a.within(5*time.Second, func() bool { flood(); return a.flagged(item, a.honest...) }) {
+	if !a.within(5*time.Second, func() bool { flood(); return a.certified(item, a.honest...) }) {
 		t.Errorf("5 s after its delivery a campaign is %v", a.verdicts(item, a.honest...))
 	}
 }

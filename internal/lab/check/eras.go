@@ -82,10 +82,10 @@ func (r *run) namedNeighbours(during Span) [][]int {
 
 func (r *run) isMember(peer int, t Time) bool { return r.tenure[peer].touches(t, t) }
 
-// hasJustLeft reports whether a peer's answer is of the epoch that drops it, as much too soon as a sound clock may be.
+// hasJustLeft reports whether a peer's answer came when, by a sound clock, it may have been dropped.
 func (r *run) hasJustLeft(a history.Answer) bool {
 	end := r.tenure[a.Peer].To
-	return a.Epoch > 0 && r.endOf(a.Epoch-1) == end && end-clockBound <= a.Received && a.Received < end
+	return (a.Stale || a.Epoch > 0 && r.endOf(a.Epoch-1) == end) && end-clockBound <= a.Received && a.Received < end
 }
 
 func (r *run) eraAt(t Time) *era {

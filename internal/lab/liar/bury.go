@@ -18,7 +18,7 @@ func (l *Liar) suppresses(item evidence.Item) bool {
 	if l.plan.buried[item] || !l.Does(trace.Deflate) {
 		return l.plan.buried[item]
 	}
-	_, listed := l.List().Lookup(item)
+	_, listed := l.List().Certified(item)
 	return listed && !l.plan.framed[item]
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
@@ -134,7 +135,7 @@ func (g *growth) expect(what string, peer int, holds bool, said any) {
 	}
 }
 
-// followMail asks about each message an epoch after it came.
+// followMail asks about each message an epoch after it came, and looks it up a lease later.
 func (g *growth) followMail() {
 	for _, line := range g.lines {
 		if line.Deliver == "" || !g.Sleep(line.At()+growthEpoch-g.Now()) {
@@ -143,9 +144,14 @@ func (g *growth) followMail() {
 		item, came := history.Item{Scheme: "claim", Fingerprint: line.Deliver}, line.T/growthEpoch.Seconds()
 		lasting := g.serving(came, 2)
 		staying := slices.DeleteFunc(slices.Clone(line.To), func(peer int) bool { return !slices.Contains(lasting, peer) })
-		for _, peer := range g.serving(g.age(), 1) {
-			g.lookUp(peer, item, came, len(staying), len(line.To))
-		}
+		g.Go(func() {
+			if !g.Sleep(params.Lease(growthEpoch)) {
+				return
+			}
+			for _, peer := range g.serving(g.age(), 1) {
+				g.lookUp(peer, item, came, len(staying), len(line.To))
+			}
+		})
 		if len(staying) > 0 {
 			g.Go(func() { g.awaitSaved(staying[0], item, came) })
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/feed"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -45,7 +46,7 @@ var recordSeed = maphash.MakeSeed()
 
 // logged takes a record of an honest peer's log.
 func (o *oracle) logged(now time.Duration, record []byte) {
-	if wire.Kind(record[0]) != wire.Update {
+	if !wire.Kind(record[0]).In(wire.Update, feed.HeldNote) {
 		return
 	}
 	if o.seen == nil {
@@ -91,8 +92,8 @@ func (o *oracle) judge(p *process) {
 	}
 	denies := func(e rules.Entry) bool {
 		o.judged++
-		_, listed := l.Lookup(e.Item)
-		return !listed && e.CountedIn+rules.Retain >= standing.Epoch && !l.Doubt().Covers(e.Item)
+		shown, doubt := l.Doubt().Lookup(e.Item)
+		return shown.Count == 0 && doubt == "" && e.CountedIn+rules.Retain >= standing.Epoch
 	}
 	if p.trail.head = standing.Head.Name(); p.trail.covered == nil {
 		p.trail.covered = map[rules.Name]bool{}

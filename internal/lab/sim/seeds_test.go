@@ -125,9 +125,6 @@ func TestTheSeedWhoseClaimsTheCheckerDatesTooLate(t *testing.T) {
 		t.Skip("the seed takes up to half a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "U37", `did not begin an unbroken epoch`) {
-		return
-	}
 	h, err := RunSeed(t.Context(), 8301444)
 	needNoViolation(t, h, err)
 }

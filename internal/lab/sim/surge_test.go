@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/trace"
@@ -177,6 +178,7 @@ func (s surge) play(t *testing.T) (o outcome) {
 	h, summary := hs.recordCalm(t)
 	o.staleShare = summary.StaleShare
 	for _, f := range check.Run(h).Flags {
+		f.Took -= params.Lease(surgeEpoch) // This times the network's work, which the lease follows.
 		if at := f.From + f.Took; f.Listed && at < surgeEnds {
 			o.listings[at/surgeEpoch]++
 		}

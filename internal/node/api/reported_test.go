@@ -1,8 +1,10 @@
 package api
 
 import (
+	"encoding/hex"
 	"strings"
 	"testing"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -28,5 +30,18 @@ func TestAReportedItemInDoubtIsStale(t *testing.T) {
 		if got := f.call("GET /v1/items/$C?scheme=claim").Body.String(); !strings.Contains(got, `"status":"`+tc.want+`"`) {
 			t.Errorf("%+v: got %s", tc, got)
 		}
+	}
+}
+
+func TestAFewClaimsDoNotHideThatAnItemWasPopular(t *testing.T) {
+	w := rulestest.NewDistrustful(sigtest.Backend{}, 12)
+	f, node := servedFake(t)
+	item := rulestest.ItemOf(evidence.Claim, 1)
+	f.local.Past.Note(item, time.Now().Add(-time.Hour))
+	f.list.SetBars(rules.BarsOf(w.Genesis, []*roster.Roster{w.Roster}))
+	f.list.Add(list.Entry{Item: item, Count: 4, CountedIn: 7})
+	got := rulestest.Must(node.Lookup(t.Context(), hex.EncodeToString(item.Fingerprint()), "claim"))
+	if got.Status != "reported" || got.Remembered == nil || got.Remembered.Reported {
+		t.Errorf("it is %s, and remembered as %+v", got.Status, got.Remembered)
 	}
 }

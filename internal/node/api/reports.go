@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -55,22 +56,24 @@ func (s *server) certificate(r *http.Request) (any, error) {
 
 func (s *server) certify(at answer.Moment, item evidence.Item) (any, error) {
 	var certificate peer.Certificate
-	var found, listed bool
+	var found bool
+	var entry list.Entry
+	var doubt string
 	l := s.node.List()
 	s.node.With(func(_ clock.Time, m peer.Machine) {
 		certificate, found = m.Certificate(item)
-		_, listed = l.Lookup(item)
+		entry, doubt = at.Doubt.Lookup(item)
 	})
 	switch {
-	case found:
+	case found && certificate.Entry == entry: // Or it is held.
 		c := answer.Certificate(at.Standing, s.genesis.ID(), l.Bars(), certificate)
 		c.Cleared = s.local.Clearings.Cleared(item.Fingerprint())
 		return c, nil
-	case listed:
+	case !found && entry.Count > 0:
 		return nil, denial{at.Standing, refuse(http.StatusNotFound, "this node lists %v, but its log no longer has the update; ask another node", item)}
-	case at.Doubt.Covers(item):
+	case doubt != "":
 		at.Stale = true
-		return nil, denial{at.Standing, refuse(http.StatusNotFound, "%v is not on this node's list, which may lack it: %s", item, at.Doubt.Reason())}
+		return nil, denial{at.Standing, refuse(http.StatusNotFound, "%v is not on this node's list, which may lack it: %s", item, doubt)}
 	}
 	return nil, denial{at.Standing, refuse(http.StatusNotFound, "%v is not on this node's list", item)}
 }

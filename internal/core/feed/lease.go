@@ -1,0 +1,111 @@
+package feed
+
+// A firm head is a lease to deny what it leaves out. So an entry is shown only when a head has named it, which puts it on a
+// majority's disks, and the lease of the head before has run out. A peer that was cut off has stopped denying by then.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/samber/lo"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// HeldNote is the kind of the record of an update whose entries wait for the lease. Those of a plain record were shown at once.
+const HeldNote = wire.Vote
+
+// leases has the entries that heads name, until they are shown.
+type leases struct {
+	// unled has those of versions that have yet to take over, and crops the rest.
+	unled, crops []crop
+	// led is the latest version that has taken over.
+	led uint64
+}
+
+// A crop has the entries of one update.
+type crop struct {
+	entries []rules.Entry
+	// version is that of the head which names it.
+	version uint64
+	// Both clocks must reach due. The wall's goes by the update's date, which is all that a peer has that catches up. So nothing
+	// that was shown is held again after a start. The other is for a current peer, since a lying proposer can backdate.
+	due clock.Time
+}
+
+func (f *Feed) lease() time.Duration { return params.Lease(f.owner.Genesis.Epoch) + params.HeadSpread }
+
+// sow takes an update's entries, and the first whole head that names it.
+func (f *Feed) sow(head, update *record, entries []rules.Entry) {
+	f.List.Settle(entries...)
+	f.unled = append(f.unled, crop{entries, head.name.Version, clock.Time{Wall: update.time.Add(f.lease())}})
+}
+
+// startLeases takes a whole head, after all that it names.
+func (f *Feed) startLeases(head *record, since time.Duration) {
+	f.noteLead(head)
+	end := since
+	if head.prompt && f.Standing.Stale(f.Standing.judgedAt) == "" {
+		if end -= params.Idle; f.heads.firm != nil {
+			end = max(end, f.heads.firm.Came)
+		}
+		end += f.lease()
+	}
+	f.unled = slices.DeleteFunc(f.unled, func(c crop) bool {
+		if c.version <= f.led {
+			c.due.Mono = end
+			f.crops = append(f.crops, c)
+		}
+		return c.version <= f.led
+	})
+	// Or a peer that catches up would hold a second copy of the list.
+	f.reap(clock.Time{Wall: head.time.Add(-2 * clock.Skew), Mono: since})
+}
+
+// noteLead takes a whole head. Until a version has taken over, most members of the one before may be denying behind a cut.
+func (f *Feed) noteLead(head *record) {
+	switch {
+	case head.signers == nil && !head.trusted:
+	case head.jury != rules.BareHead:
+		f.led = max(f.led, head.name.Version, head.anchors())
+	case head.name.Version > f.led && (f.heads.of(head.name.Version).anchoredIn != 0 || f.TakesOver(head.name.Period, head.signers, f.led)):
+		f.led = head.name.Version
+	}
+}
+
+// TakingOverBy returns a Feed's TakesOver, for the owner of some rosters.
+func TakingOverBy(rosters *roster.Chain, panels func(*roster.Roster) *rules.Panels) func(wire.Period, []byte, uint64) bool {
+	return func(p wire.Period, signers []byte, led uint64) bool {
+		own := rosters.Version(p.Version)
+		if own == nil {
+			return true
+		}
+		witnesses := panels(own).Witnesses(p.Epoch)
+		voters := rules.Certificate{Signers: signers}.Voters(witnesses)
+		for r := own; r.Version > led && rules.NeedsClosing(r, p.Epoch); {
+			if r = rosters.Version(r.Version - 1); r == nil {
+				return false
+			}
+			stayed := lo.CountBy(voters, func(id roster.ID) bool { return id < r.NextID })
+			if 2*stayed*own.Len() < r.Len()*len(witnesses.Jurors) { // The witnesses of a large network are a sample of it.
+				return false
+			}
+		}
+		return true
+	}
+}
+
+// reap shows the crops that are due.
+func (f *Feed) reap(now clock.Time) {
+	f.crops = slices.DeleteFunc(f.crops, func(c crop) bool {
+		due := now.Mono >= c.due.Mono && !now.Wall.Before(c.due.Wall)
+		if due {
+			f.List.Show(c.entries...)
+		}
+		return due
+	})
+}
