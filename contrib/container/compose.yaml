@@ -41,13 +41,15 @@ services:
   milter:
     <<: *common
     profiles: [follower, member]
-    command: [milter]
+    command: [milter, --state, /data]
+    volumes: ["milter:/data"]
 
   gateway:
     <<: *common
     profiles: [gateway]
-    command: [milter, --dir, /data/node, --source, /data/source]
-    volumes: ["data:/data:ro"]
+    command: [milter, --dir, /member/node, --source, /member/source, --state, /data]
+    volumes: ["data:/member:ro", "milter:/data"]
 
 volumes:
   data: # A member's keys are here: back it up.
+  milter: # Mail that waits for the node.

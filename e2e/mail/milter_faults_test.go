@@ -132,3 +132,18 @@ func TestTheGuidesSettingsDeliverMailWithAnyNumberOfForgedHeaders(t *testing.T) 
 	r := start(t, "claim").relay(0, relayOptions{settings: "header_checks = regexp:{ { /^X-Tallyfold:/ IGNORE } }"})
 	r.expect("reader", strings.Repeat(forgedHeader+"x-tallyfold : popular\n", 1000)+letter("sender.example", 0, news), marked(client.NotPopular, "claim"))
 }
+
+func TestMailIsCountedThoughTheMilterIsKilledWhileItsNodeIsAway(t *testing.T) {
+	t.Parallel()
+	n, spam := start(t, "claim"), letter("watches.example", 0, pitch)
+	r, keys := n.relay(0, relayOptions{}), keysOf(t, spam, "")
+	for i := 1; i < threshold; i++ {
+		n.claim(i, keys)
+	}
+	must(t, n.Kill(0))
+	r.expect("reader", spam, `delivered \[unavailable`)
+	r.milter.stop()
+	r.startMilter()
+	must(t, n.Restart(0))
+	n.awaitStatus(1, "claim", keys[0], client.Popular)
+}

@@ -39,7 +39,7 @@ const (
 type milterOptions struct {
 	api                                     endpoint
 	dir, listen, scanPort, source, resolver string
-	metrics                                 string
+	metrics, state                          string
 	allowFrom                               []string
 	timeout                                 time.Duration
 	config                                  milter.Config
@@ -79,6 +79,7 @@ With --scan it does the same for Exim, Rspamd and SpamAssassin, over HTTP.`,
 	apiFlag(cmd, &o.api)
 	log, flags := newLogFlags(cmd), cmd.Flags()
 	flags.StringVar(&o.dir, "dir", "", "use the node that runs in this `folder`")
+	flags.StringVar(&o.state, "state", "", "keep mail that waits for the node in this `folder` (default: milter, in that of --dir)")
 	flags.StringVar(&o.listen, "listen", "127.0.0.1:7402", "the `address` at which Postfix connects: HOST:PORT, or unix:PATH")
 	// Scanning gives Exim, Rspamd and SpamAssassin the milter's keys and known senders; it was not timed. It is off because
 	// Postfix needs no second port. Turn it on for those three. See journal/relay.md.
@@ -128,6 +129,7 @@ func (o milterOptions) run(ctx context.Context, log *slog.Logger) error {
 	debug.SetMemoryLimit(milterMemoryBytes)
 	protocol.LogWarning = func(format string, v ...any) { log.Warn("milter protocol", "error", fmt.Sprintf(format, v...)) }
 
+	go scanner.Resume(log)
 	serving, ctx := errgroup.WithContext(ctx)
 	if o.scanPort != "" {
 		filters, admitted, err := listenFor("--scan", o.scanPort, o.allowFrom)
@@ -178,7 +180,10 @@ func (o milterOptions) newScanner() (*scan.Scanner, error) {
 	if err != nil {
 		return nil, err
 	}
-	return scan.New(scan.Config{Node: node, Timeout: o.timeout, LookupTXT: resolver.LookupTXT, Gateway: gateway}), nil
+	if o.state == "" && o.dir != "" {
+		o.state = filepath.Join(o.dir, "milter")
+	}
+	return scan.New(scan.Config{Node: node, Timeout: o.timeout, LookupTXT: resolver.LookupTXT, Gateway: gateway, StateDir: o.state}), nil
 }
 
 func (o milterOptions) openGateway() (*scan.Gateway, error) {

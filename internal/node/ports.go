@@ -62,8 +62,8 @@ func openPorts(h *home.Home, n *driver, past inlet.Past, clearings *clearing.Boo
 			server.NoClaims = func() bool { return !acceptsClaims(n.Policy()) }
 			return server
 		}),
-		p.listen("dns", h.Config.DNS.MailPort, func(door *inlet.Door, _ datagram.Later) answerer {
-			return &zone{driver: n, inlet: door, config: h.Config.DNS}
+		p.listen("dns", h.Config.DNS.MailPort, func(door *inlet.Door, later datagram.Later) answerer {
+			return &zone{driver: n, inlet: door, later: later, config: h.Config.DNS}
 		}),
 	)
 	for _, port := range p.open {
@@ -86,6 +86,7 @@ func acceptsClaims(p *genesis.Policy) bool {
 type zone struct {
 	driver *driver
 	inlet  *inlet.Door
+	later  datagram.Later
 	config home.DNS
 
 	policy *genesis.Policy
@@ -94,7 +95,7 @@ type zone struct {
 
 func (z *zone) Answer(reply, question []byte) []byte {
 	if policy := z.driver.Policy(); policy != z.policy {
-		server, err := dnslist.New(z.inlet, z.config.Domain(), z.config.SeenLabel(), policy.Schemes)
+		server, err := dnslist.New(z.inlet, z.later, z.config.Domain(), z.config.SeenLabel(), policy.Schemes)
 		if err != nil {
 			panic(fmt.Sprintf("node: a zone and schemes that were checked are refused: %v", err))
 		}

@@ -6,10 +6,8 @@
 
 **Cause.** A check did not wait for its sighting, and ignored a full queue. The allow list was asked only about listed items.
 
-**Fix.** A miss waits for the disk, and is refused if that fails. The DNS port refuses a miss that finds no room. A hit is still given at once, or a flood would switch scoring off. The allow list is always asked.
+**Fix.** Every question that counts waits for the disk, on both ports, and is refused if that fails. A first fix spared hits and the DNS port, lest a flood switch scoring off, and so still lost those. Now only a repeat of what was saved in the same epoch is answered at once. The allow list is always asked.
 
-**Test.** `TestAnswers` in `pyzor`, `TestAMissWhoseSightingFindsNoRoomIsRefused`, `TestAnItemIsAllowedThoughItIsNotListed`.
+**Test.** `TestAnswers` in `pyzor`, `TestAQueryWhoseSightingFindsNoRoomIsRefused`, `TestAMissWhoseSightingCannotBeSavedIsRefused`, `TestARepeatOfWhatIsOnDiskNeedsNoRoomInItsEpoch`, `TestAnItemIsAllowedThoughItIsNotListed`.
 
-**Cost.** New digests are answered no faster than the node counts them: 6,000 in turn took 5.0 s. In `tallylab compare`, flat out, it answered 100,000 checks a second on an idle machine and counted one new digest in sixteen. On three cores of a busy one it now answers 6,200, and counts all. A crash can still lose a hit's sighting, and those of the DNS port.
-
-**Expected to fail,** for what remains: `TestAMissWhoseSightingCannotBeSavedIsRefused`.
+**Cost.** New digests are answered no faster than the node counts them: 6,000 in turn took 5.0 s. In `tallylab compare`, flat out, it answered 100,000 checks a second on an idle machine and counted one new digest in sixteen. On three cores of a busy one it now answers 6,200, and counts all. While a node refuses mail, a listed digest that it has yet to save in this epoch scores nothing.

@@ -6,10 +6,8 @@
 
 **Cause.** A request that timed out was left to the node's socket. Only gateways kept any mail, and a stop neither awaited nor logged it.
 
-**Fix.** Every milter keeps every message that got no answer, and sends it again as `unanswered`. A stop waits 5 s for those, and logs how many it gives up.
+**Fix.** Every milter keeps every message that got no answer, and sends it again as `unanswered`. Each is in a file of its own before the mail server gets its answer, and the next process sends what is left. A stop waits 5 s, and logs how many are on no disk.
 
-**Test.** `TestMailThatGotNoAnswerIsSentAgainOrLoggedAsGivenUp`. `TestSlownessIsBounded` now waits, after its checks, for its kept message to expire.
+**Test.** `TestMailThatGotNoAnswerOutlastsARestartOfTheMilter`, `TestMailIsCountedThoughTheMilterIsKilledWhileItsNodeIsAway`, `TestMailThatGotNoAnswerIsSentAgainOrLoggedAsGivenUp`. `TestSlownessIsBounded` now waits, after its checks, for its kept message to expire.
 
-**Cost.** A stop can take 5 s more. The milter has no disk, so what it keeps is still lost if it stops while its node is away.
-
-**Expected to fail,** for what remains: `TestMailThatGotNoAnswerOutlastsARestartOfTheMilter`.
+**Cost.** A stop can take 5 s more. While the node is away, a message waits up to 1 s for the disk, which then has its addresses. A node still takes no claim that is over an epoch old, so a longer outage loses its earlier mail, which is logged.

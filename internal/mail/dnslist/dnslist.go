@@ -9,14 +9,15 @@
 // A fingerprint is in hex, and dots may cut it anywhere, since a label holds only 63
 // characters. A listed item has the address 127.0.0.2 and a TXT record. One that is only
 // remembered has 127.0.0.3, and any other is NXDOMAIN.
-// Clients take any address for a hit, so a stale node answers SERVFAIL.
+// Clients take any address for a hit, so a stale node answers SERVFAIL, as does one that cannot save a sighting.
 // Nothing may be cached: a cache would hide sightings, listings and staleness.
 //
-// The package performs no I/O, and is safe for concurrent use.
+// The package performs no I/O, and is not safe for concurrent use.
 package dnslist
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -38,6 +39,7 @@ const (
 type Inlet interface {
 	Look(evidence.Item) inlet.Verdict
 	Sight(evidence.Item) bool
+	Save(items []evidence.Item, done func(error)) error
 	Standing() inlet.Verdict
 	EndsAnother(evidence.Item) bool
 }
@@ -45,6 +47,7 @@ type Inlet interface {
 // Server is the authority for one zone.
 type Server struct {
 	inlet   Inlet
+	later   func() (answer func([]byte))
 	zone    string // in lower case, between dots
 	apex    dns.Name
 	seen    string
@@ -64,12 +67,13 @@ func CheckZone(zone string) error {
 
 // New returns a server for a network with those schemes, the default one first.
 // Seen is the label of sightings, in lower case. If it is empty, none is taken.
-func New(d Inlet, zone, seen string, schemes []string) (*Server, error) {
+// Later returns a way to answer the query in hand, from any goroutine.
+func New(d Inlet, later func() (answer func([]byte)), zone, seen string, schemes []string) (*Server, error) {
 	if err := CheckZone(zone); err != nil {
 		return nil, fmt.Errorf("the zone is %q; %w", zone, err)
 	}
 	zone = strings.TrimSuffix(strings.ToLower(zone), ".") + "."
-	s := &Server{inlet: d, zone: "." + zone, seen: seen, apex: dns.MustNewName(zone), schemes: map[string]evidence.Scheme{}}
+	s := &Server{inlet: d, later: later, zone: "." + zone, seen: seen, apex: dns.MustNewName(zone), schemes: map[string]evidence.Scheme{}}
 	for _, name := range schemes {
 		scheme, err := evidence.ParseScheme(name)
 		if err != nil {
@@ -83,7 +87,7 @@ func New(d Inlet, zone, seen string, schemes []string) (*Server, error) {
 	return s, nil
 }
 
-// Answer appends the response to a datagram, or nothing if that is not a query.
+// Answer appends the response to a datagram, or nothing if that is not a query, or is answered later.
 func (s *Server) Answer(reply, datagram []byte) []byte {
 	var query dns.Parser
 	h, err := query.Start(datagram)
@@ -95,6 +99,7 @@ func (s *Server) Answer(reply, datagram []byte) []byte {
 	q, err := query.Question()
 	_, more := query.Question()
 	offer, wellFormed := readOPT(&query)
+	labels, ours := strings.CutSuffix("."+strings.ToLower(q.Name.String()), s.zone)
 	switch {
 	case h.OpCode != 0:
 		m.RCode = dns.RCodeNotImplemented
@@ -102,10 +107,20 @@ func (s *Server) Answer(reply, datagram []byte) []byte {
 		m.RCode = dns.RCodeFormatError
 	case offer != nil && ednsVersion(offer) > 0:
 		m.Questions, m.RCode = []dns.Question{q}, badVersion
+	case !ours || q.Class != dns.ClassINET:
+		m.Questions, m.RCode = []dns.Question{q}, dns.RCodeRefused
 	default:
 		m.Questions = []dns.Question{q}
-		s.resolve(&m, q)
+		subject := s.read(strings.TrimPrefix(labels, "."))
+		return s.judge(reply, subject, func(reply []byte, v inlet.Verdict) []byte {
+			s.resolve(&m, subject, v)
+			return pack(reply, m, offer)
+		})
 	}
+	return pack(reply, m, offer)
+}
+
+func pack(reply []byte, m dns.Message, offer *dns.ResourceHeader) []byte {
 	if offer != nil {
 		addOPT(&m, offer)
 	}
@@ -116,14 +131,8 @@ func (s *Server) Answer(reply, datagram []byte) []byte {
 	return packed
 }
 
-func (s *Server) resolve(m *dns.Message, q dns.Question) {
-	labels, ours := strings.CutSuffix("."+strings.ToLower(q.Name.String()), s.zone)
-	if !ours || q.Class != dns.ClassINET {
-		m.RCode = dns.RCodeRefused
-		return
-	}
-	subject := s.read(strings.TrimPrefix(labels, "."))
-	v := s.judge(subject)
+func (s *Server) resolve(m *dns.Message, subject subject, v inlet.Verdict) {
+	q := m.Questions[0]
 	// A branch is there even while the node is stale, so that sightings still get through a resolver.
 	if v.Stale != "" && !subject.branch {
 		m.RCode = dns.RCodeServerFailure
@@ -136,7 +145,7 @@ func (s *Server) resolve(m *dns.Message, q dns.Question) {
 		m.Answers = record(q.Name, &dns.AResource{A: address(v)})
 	case listed && q.Type == dns.TypeTXT:
 		m.Answers = record(q.Name, &dns.TXTResource{TXT: []string{reason(subject, v)}})
-	case labels == "" && q.Type == dns.TypeSOA:
+	case strings.EqualFold(q.Name.String(), s.apex.String()) && q.Type == dns.TypeSOA:
 		m.Answers = s.authority(v.Epoch)
 	case listed || subject.branch || subject.item != "" && s.inlet.EndsAnother(subject.item):
 		m.Authorities = s.authority(v.Epoch)
@@ -145,16 +154,30 @@ func (s *Server) resolve(m *dns.Message, q dns.Question) {
 	}
 }
 
-func (s *Server) judge(subject subject) inlet.Verdict {
+// judge returns the response, or sends it later if there is a sighting to save.
+func (s *Server) judge(reply []byte, subject subject, respond func(reply []byte, v inlet.Verdict) []byte) []byte {
 	if subject.item == "" || subject.item == inlet.EmptyMail {
-		return s.inlet.Standing()
+		return respond(reply, s.inlet.Standing())
 	}
-	dropped := subject.seen && !s.inlet.Sight(subject.item)
-	v := s.inlet.Look(subject.item)
-	if dropped && v.Count == 0 && !v.Remembered { // A hit is still given, or a flood would keep listed spam from being scored.
-		v.Stale = inlet.ErrFull.Error()
+	if !subject.seen {
+		return respond(reply, s.inlet.Look(subject.item))
 	}
-	return v
+	if v := s.inlet.Look(subject.item); v.Stale != "" {
+		s.inlet.Sight(subject.item)
+		return respond(reply, v)
+	}
+	answer := s.later()
+	err := s.inlet.Save([]evidence.Item{subject.item}, func(err error) {
+		if err == nil || errors.Is(err, inlet.ErrNotMember) { // A follower has nothing to keep.
+			answer(respond(nil, s.inlet.Look(subject.item)))
+		} else {
+			answer(respond(nil, inlet.Verdict{Stale: err.Error()}))
+		}
+	})
+	if err != nil {
+		return respond(reply, inlet.Verdict{Stale: err.Error()})
+	}
+	return reply
 }
 
 func address(v inlet.Verdict) [4]byte {

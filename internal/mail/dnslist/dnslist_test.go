@@ -10,7 +10,6 @@ import (
 
 	dns "golang.org/x/net/dns/dnsmessage"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/mail/inlet"
 	"tallyfold.org/tallyfold/internal/mail/inlet/inlettest"
 )
@@ -19,15 +18,29 @@ var stamped, claimed, longest = strings.Repeat("a", 40), strings.Repeat("b", 64)
 
 var past = strings.Repeat("d", 40)
 
-func newServer(t testing.TB, schemes ...string) (*Server, *inlettest.Inlet) {
+// patient returns all that is sent back, at once or later.
+type patient struct {
+	*Server
+	late []byte
+}
+
+func (p *patient) Answer(reply, datagram []byte) []byte {
+	p.late = nil
+	reply = p.Server.Answer(reply, datagram)
+	return append(reply, p.late...)
+}
+
+func newServer(t testing.TB, schemes ...string) (*patient, *inlettest.Inlet) {
 	listed := inlet.Verdict{Count: 9, CountedIn: 6}
 	d := &inlettest.Inlet{Verdicts: map[string]inlet.Verdict{"stamp:" + stamped: listed, "claim:" + claimed: listed, "stamp:" + longest: listed}}
 	d.Verdicts["stamp:"+past] = inlet.Verdict{Remembered: true, Age: time.Hour}
-	s, err := New(d, "Bulk.Example.", "seen", schemes)
+	p := new(patient)
+	s, err := New(d, func() func([]byte) { return func(reply []byte) { p.late = reply } }, "Bulk.Example.", "seen", schemes)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return s, d
+	p.Server = s
+	return p, d
 }
 
 // cut makes labels as docs/digests.md advises.
@@ -48,7 +61,7 @@ func query(t testing.TB, name string, kind dns.Type) []byte {
 }
 
 // resolve returns the response's code and records, in a few words.
-func resolve(t *testing.T, s *Server, name string, kind dns.Type) string {
+func resolve(t *testing.T, s *patient, name string, kind dns.Type) string {
 	var m dns.Message
 	if err := m.Unpack(s.Answer(nil, query(t, name, kind))); err != nil || m.ID != 4711 || m.Questions[0].Name.String() != name {
 		t.Fatalf("%s: %v, %v", name, m, err)
@@ -170,10 +183,10 @@ func FuzzAnswer(f *testing.F) {
 	})
 }
 
-func TestAMissWhoseSightingFindsNoRoomIsRefused(t *testing.T) {
+func TestAQueryWhoseSightingFindsNoRoomIsRefused(t *testing.T) {
 	s, d := newServer(t, "claim")
 	d.Full = true
-	for name, want := range map[string]string{stamped: "ServerFailure", cut(claimed): "Success 127.0.0.2"} {
+	for name, want := range map[string]string{stamped: "ServerFailure", cut(claimed): "ServerFailure"} {
 		if got := resolve(t, s, name+".seen.bulk.example.", dns.TypeA); got != want {
 			t.Errorf("%s: %s, want %s", name, got, want)
 		}
@@ -189,9 +202,6 @@ func TestANameAboveAListedOneExists(t *testing.T) {
 }
 
 func TestAMissWhoseSightingCannotBeSavedIsRefused(t *testing.T) {
-	if knownbug.Open(t, "U33", `is on no disk, and the answer is NameError`) {
-		return
-	}
 	s, d := newServer(t, "claim")
 	d.Unsaved = errors.New("the disk has failed")
 	if got := resolve(t, s, stamped+".seen.bulk.example.", dns.TypeA); got != "ServerFailure" {

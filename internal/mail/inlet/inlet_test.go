@@ -367,3 +367,26 @@ func TestAnItemEndsALongerOneThatIsRemembered(t *testing.T) {
 		t.Error("the longer item is still a hit, and the name above it does not exist")
 	}
 }
+
+func TestARepeatOfWhatIsOnDiskNeedsNoRoomInItsEpoch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, n := newInlet()
+		n.synced = make(chan struct{})
+		close(n.synced)
+		done := make(chan error, 1)
+		repeat := func() error { return in.Save([]evidence.Item{item(0)}, 0, func(err error) { done <- err }) }
+		repeat()
+		in.handOver()
+		<-done
+		for i := range maxSaves {
+			in.Save([]evidence.Item{item(i + 1)}, 0, func(error) {})
+		}
+		if err := repeat(); err != nil || <-done != nil {
+			t.Errorf("in a flood: %v", err)
+		}
+		if n.now = n.now.Add(time.Minute); repeat() != ErrFull {
+			t.Error("in the next epoch it is still taken for saved")
+		}
+		time.Sleep(savePatience)
+	})
+}

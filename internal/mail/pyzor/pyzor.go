@@ -113,8 +113,7 @@ func (s *Server) perform(r *request) response {
 	}
 }
 
-// check answers a miss once its sighting is on disk, and refuses if that fails. A hit is given at once, whatever becomes
-// of the sighting, or a flood would keep listed spam from being scored. A stale node has refused already.
+// check answers once its sighting is on disk, and refuses if that fails. A stale node refuses at once.
 func (s *Server) check(item evidence.Item, thread uint16) response {
 	look := func() response {
 		r := s.info(item)
@@ -126,7 +125,7 @@ func (s *Server) check(item evidence.Item, thread uint16) response {
 	switch r := look(); {
 	case item == inlet.EmptyMail:
 		return r
-	case r.code != 200 || r.count > 0:
+	case r.code != 200:
 		s.inlet.Sight(item)
 		return r
 	}

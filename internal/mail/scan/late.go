@@ -32,7 +32,16 @@ const (
 func (s *Scanner) keep(log *slog.Logger, m client.Message, at time.Time) {
 	select {
 	case s.late <- struct{}{}:
-		go s.reportLate(log, m, at)
+		shelved := make(chan struct{})
+		go func() {
+			remove := s.shelve(log, m, at)
+			close(shelved)
+			s.reportLate(log, m, at, remove)
+		}()
+		select {
+		case <-shelved:
+		case <-time.After(shelfPatience):
+		}
 	default:
 		log.Warn("too many messages are waiting for the node; this one may never be reported", "waiting", maxLate)
 	}
@@ -43,15 +52,16 @@ func (s *Scanner) Finish(log *slog.Logger) {
 	for end := time.Now().Add(drain); len(s.late) > 0 && time.Now().Before(end); {
 		time.Sleep(describeEvery / 10)
 	}
-	if left := len(s.late); left > 0 {
+	if left := s.unshelved.Load(); left > 0 {
 		log.Warn("giving up messages that the node has not taken; they were delivered, and may not be counted", "messages", left)
 	}
 }
 
 // reportLate sends a message that has had its result, until the node has taken it. It keeps its date.
-func (s *Scanner) reportLate(log *slog.Logger, m client.Message, at time.Time) {
+func (s *Scanner) reportLate(log *slog.Logger, m client.Message, at time.Time, done func()) {
 	s.lateTurns <- struct{}{}
 	defer func() { _, _ = <-s.lateTurns, <-s.late }()
+	defer done()
 	ctx, cancel := context.WithDeadline(context.Background(), at.Add(latePatience))
 	defer cancel()
 	again, err := s.tryLate(ctx, m, at)

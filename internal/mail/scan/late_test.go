@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // absentNode loses every message until it is back.
@@ -48,18 +47,18 @@ func TestMailThatGotNoAnswerIsSentAgainOrLoggedAsGivenUp(t *testing.T) {
 }
 
 func TestMailThatGotNoAnswerOutlastsARestartOfTheMilter(t *testing.T) {
-	if knownbug.Open(t, "C6", `the node never got the message`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
-		first := New(configFor(&absentNode{backAt: time.Now().Add(24 * time.Hour)}))
-		first.ask(quiet, client.Message{}, time.Now())
-		first.Finish(quiet)
+		c := configFor(&absentNode{backAt: time.Now().Add(24 * time.Hour)})
+		c.StateDir = t.TempDir() + "/milter"
+		New(c).ask(quiet, client.Message{}, time.Now())
 		node := &absentNode{backAt: time.Now()}
-		second := New(configFor(node))
-		time.Sleep(2 * latePatience)
-		if second.Finish(quiet); node.late.Load() == 0 {
-			t.Error("the node never got the message")
+		c.Node = node
+		for range 2 {
+			New(c).Resume(quiet)
+			if time.Sleep(time.Minute); node.late.Load() != 1 {
+				t.Errorf("the node got the message %d times", node.late.Load())
+			}
 		}
+		time.Sleep(latePatience)
 	})
 }

@@ -39,7 +39,7 @@ type Node interface {
 	ReportSpam(ctx context.Context, r client.SpamReport) (client.SpamReceipt, error)
 }
 
-// Config describes a scanner. Only Gateway may be left out.
+// Config describes a scanner. Only Gateway and StateDir may be left out.
 type Config struct {
 	Node Node
 	// Timeout is how long one message waits for the node. It does not run while
@@ -47,6 +47,8 @@ type Config struct {
 	Timeout   time.Duration
 	LookupTXT dkim.LookupTXT
 	Gateway   *Gateway
+	// StateDir is the folder for the messages that wait for the node.
+	StateDir string
 }
 
 // Scanner is safe for concurrent use.
@@ -61,6 +63,9 @@ type Scanner struct {
 	// late has a token for each message that waits for the node, and lateTurns for each that is asking.
 	late, lateTurns chan struct{}
 	latePace        *rate.Limiter
+	// shelvers has a token for each that is being written, and unshelved counts those that are not on disk.
+	shelvers  chan struct{}
+	unshelved atomic.Int32
 	// lately has hashes of recent live messages' keys. A repeat takes nothing of the node's rate.
 	lately [1024]atomic.Uint32
 	tally  *tally
@@ -78,6 +83,7 @@ func New(c Config) *Scanner {
 	return &Scanner{
 		config: c, tally: newTally(), room: semaphore.NewWeighted(maxHeldBytes), parsers: make(chan struct{}, maxParsers),
 		late: make(chan struct{}, maxLate), lateTurns: make(chan struct{}, lateAtOnce), latePace: rate.NewLimiter(latePerSecond, lateBurst),
+		shelvers: make(chan struct{}, lateAtOnce),
 	}
 }
 
