@@ -16,7 +16,7 @@ import (
 func byTheGuide(t *testing.T, flags ...string) relayOptions {
 	guide, err := os.ReadFile("../../docs/postfix.md")
 	must(t, err)
-	o := relayOptions{flags: flags}
+	o := relayOptions{flags: flags, services: [][]string{{"-M", "pickup/unix=pickup unix n - n 1 1 pickup"}}}
 	milter := regexp.MustCompile(`'(tallyfold = \{ )inet:[^,]*(.*), connect_timeout`).FindStringSubmatch(string(guide))
 	o.settings = milter[1] + "$MILTER" + milter[2] + ", connect_timeout=$WAIT, command_timeout=$WAIT, content_timeout=$WAIT }\n"
 	for _, found := range regexp.MustCompile(`'((?:\w*header_checks|\w*smtpd_milters) =[^']*)'`).FindAllStringSubmatch(string(guide), -1) {
@@ -187,7 +187,7 @@ func TestSpamAssassinScoresTheHeaderOfAMilterAheadOfIt(t *testing.T) {
 	t.Parallel()
 	guide, err := os.ReadFile("../../docs/filters.md")
 	must(t, err)
-	checks := regexp.MustCompile(`"(header_checks =.*)"`).FindSubmatch(guide)
+	checks := regexp.MustCompile(`"(common_header_checks =.*)"`).FindSubmatch(guide)
 	if checks == nil {
 		t.Fatal("the guide has no header_checks for SpamAssassin")
 	}

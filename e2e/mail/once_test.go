@@ -11,8 +11,6 @@ import (
 	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
-var pickup = []string{"-M", "pickup/unix=pickup unix n - n 1 1 pickup"}
-
 func nextHop(address string) string { return "onward:[" + strings.Replace(address, ":", "]:", 1) }
 
 func TestABackupHostsMailKeepsItsVerdict(t *testing.T) {
@@ -41,7 +39,7 @@ func TestAUsersMailIsNotJudgedBehindAContentFilter(t *testing.T) {
 	t.Parallel()
 	n, o, back, spam := start(t, "claim"), byTheGuide(t, "--claim-action", "reject"), freeAddress(t), letter("watches.example", 0, pitch)
 	o.settings += "content_filter = " + nextHop(back)
-	o.services = append(o.services, pickup, []string{"-M", "onward/unix=onward unix - - n - - smtp -o myhostname=filter.example"},
+	o.services = append(o.services, []string{"-M", "onward/unix=onward unix - - n - - smtp -o myhostname=filter.example"},
 		[]string{"-M", back + "/inet=" + back + " inet n - n - - smtpd -o content_filter="})
 	r := n.relay(0, o)
 	n.listAsSpam("claim", spam)
@@ -55,7 +53,7 @@ func TestAUsersMailIsNotJudgedBehindAContentFilter(t *testing.T) {
 func TestNoWayInPassesAForgedHeaderWhileTheMilterIsDown(t *testing.T) {
 	t.Parallel()
 	o, submission, forged := byTheGuide(t), freeAddress(t), "X-Tallyfold: cleared\n"+letter("watches.example", 0, pitch)
-	o.services = append(o.services, pickup, []string{"-M", submission + "/inet=" + submission + " inet n - n - - smtpd"})
+	o.services = append(o.services, []string{"-M", submission + "/inet=" + submission + " inet n - n - - smtpd"})
 	r := &relay{t: t, domain: "relay.example", smtp: freeAddress(t), dir: openDir(t), milterAddress: freeAddress(t)}
 	r.startPostfix(o)
 	for _, r.smtp = range []string{r.smtp, submission} {
@@ -86,22 +84,50 @@ func TestSpamAssassinLeavesAUsersMailAloneAndRepeatsEximsAnswer(t *testing.T) {
 	}
 }
 
-func TestRequeuedMailKeepsItsHeader(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "F24", "it has lost its header") {
-		return
-	}
+// requeued returns the header with which a message arrives after `postsuper -r`.
+func requeued(t *testing.T, n network, message string) string {
 	o := byTheGuide(t)
 	o.settings += "smtpd_data_restrictions = check_client_access static:HOLD\n"
-	o.services = append(o.services, pickup)
-	r := start(t, "claim").relay(0, o)
-	r.send("reader", letter("watches.example", 0, pitch))
+	r := n.relay(0, o)
+	r.send("reader", message)
 	r.makeDir("queue/flush", 0)
 	r.makeDir("queue/saved", 0)
 	if output, err := run(t, "", "postsuper", "-c", r.dir, "-r", "ALL"); err != nil {
 		t.Fatal(err, output)
 	}
-	if !ourHeader.MatchString(r.collect(1)[0]) {
+	return ourHeader.FindString(r.collect(1)[0])
+}
+
+func TestRequeuedMailKeepsItsMark(t *testing.T) {
+	t.Parallel()
+	n, spam := start(t, "claim"), letter("watches.example", 0, pitch)
+	n.listAsSpam("claim", spam)
+	n.relay(0, relayOptions{}).await("reader", spam, "delivered [spam;")
+	if got := requeued(t, n, spam); !strings.Contains(got, "spam; score=4") {
+		t.Errorf("it has %q", got)
+	}
+}
+
+func TestRequeuedMailKeepsItsHeader(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "F24", "it has lost its header") {
+		return
+	}
+	if requeued(t, start(t, "claim"), letter("watches.example", 0, pitch)) == "" {
 		t.Error("it has lost its header")
+	}
+}
+
+func TestMailFromOneEximToAnotherIsJudgedOnce(t *testing.T) {
+	t.Parallel()
+	n, port, spam := start(t, "claim"), freeAddress(t), letter("watches.example", 0, pitch)
+	n.startScanPort(port, []string{"--scan", port})
+	n.allow(0, "recipient abuse@*\n")
+	backup, primary := eximBefore(t, port), eximBefore(t, port)
+	backup.await("abuse", spam, "delivered [allowed;")
+	backup.send("abuse", spam)
+	before := n.checked(0)
+	if got := primary.fate("reader", backup.collect(1)[0]); !strings.HasPrefix(got, "delivered [allowed;") || n.checked(0) != before {
+		t.Errorf("it is judged again, and %s", got)
 	}
 }

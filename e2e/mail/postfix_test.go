@@ -42,8 +42,7 @@ func TestAContentFilterLeavesTheFirstHeader(t *testing.T) {
 		filter   = "-P smtp/inet/content_filter=onward:$NEXT\n"
 		bySMTP   = filter + "-M onward/unix=onward unix - - n - - smtp -o smtp_generic_maps=$renamed -o myhostname=filter.example\n"
 		back     = "-M $BACK/inet=$BACK inet n - n - - smtpd"
-		sendmail = "-M onward/unix=onward unix - n n - - pipe user=nobody argv=/usr/bin/tee $DIR/data/inbox/piped\n" +
-			"-M pickup/unix=pickup unix n - n 1 1 pickup"
+		sendmail = "-M onward/unix=onward unix - n n - - pipe user=nobody argv=/usr/bin/tee $DIR/data/inbox/piped"
 	)
 	for name, services := range map[string]string{
 		"by SMTP":                  bySMTP + back,
@@ -86,7 +85,6 @@ func (r *relay) resubmit(path string) {
 func TestALocalUserCannotWriteOurHeader(t *testing.T) {
 	t.Parallel()
 	n, o := start(t, "claim"), byTheGuide(t)
-	o.services = append(o.services, []string{"-M", "pickup/unix=pickup unix n - n 1 1 pickup"})
 	r := n.relay(0, o)
 	r.resubmit(putFile(t, t.TempDir(), "forged", "X-Tallyfold: known; signer=bank.example\n"+letter("bank.example", 0, pitch)))
 	if got := r.collect(1)[0]; ourHeader.MatchString(got) || strings.Contains(r.milter.output(), "outcome=") {

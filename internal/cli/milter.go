@@ -58,17 +58,21 @@ While the node is stale, slow or down, mail is delivered. In Postfix's main.cf:
   tallyfold = { inet:127.0.0.1:7402, protocol=6, default_action=accept, connect_timeout=5s, command_timeout=10s, content_timeout=30s }
   smtpd_milters = $tallyfold, $tallyfold
   non_smtpd_milters = $tallyfold
-  header_checks = regexp:{ { /^X-Tallyfold:/ IGNORE } }
+  common_header_checks = regexp:{ { /^X-Tallyfold:/ IGNORE } }
+  header_checks = $common_header_checks
+  requeued_header_checks = regexp:{ { /^X-Tallyfold: (spam|suspect|popular|remembered|reported|similar|related); score=[1-4];/ DUNNO } }, $common_header_checks
   mime_header_checks =
   nested_header_checks =
   smtp_header_checks = regexp:{ { /^(Resent-)?Bcc:/ IGNORE } }
   lmtp_header_checks = $smtp_header_checks
 
 Any other milters go between the two: senders are learnt only from mail that gets to the second.
-And in master.cf, so that it sees every field that a sender may have signed:
+And in master.cf, so that it sees every field that a sender may have signed, and requeued mail keeps its score:
 
-  smtp     inet  n - y - - smtpd -o cleanup_service_name=inbound
+  smtp     inet  n - y - - smtpd -o cleanup_service_name=inbound -o milter_macro_daemon_name=INBOUND
   inbound  unix  n - n - 0 cleanup -o message_drop_headers=
+  pickup   unix  n - y 60 1 pickup -o cleanup_service_name=requeued
+  requeued unix  n - n - 0 cleanup -o header_checks=$requeued_header_checks
 
 With --scan it does the same for Exim, Rspamd and SpamAssassin, over HTTP.`,
 		Example: `  tallyfold milter --dir node
@@ -119,7 +123,7 @@ func (o milterOptions) run(ctx context.Context, log *slog.Logger) error {
 		return err
 	}
 	defer mailServers.Close()
-	if o.config.Hosts, err = access.ParseNetworks(o.allowFrom); err != nil {
+	if scanner.Site.Networks, err = access.ParseNetworks(o.allowFrom); err != nil {
 		return fmt.Errorf("--allow-from: %w", err)
 	}
 	metrics, err := openMetrics(o.metrics, o.allowFrom)

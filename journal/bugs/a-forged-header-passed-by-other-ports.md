@@ -12,4 +12,4 @@
 
 **Cost.** A site must take the new settings.
 
-A later tester found that `postsuper -r` now strips the header (F24), which is open, and marked in `TestRequeuedMailKeepsItsHeader`. Postfix passes requeued mail through the checks as it does a local user's, and to no milter. We kept the fix, as a missing header says nothing and a forged one says something false.
+That made `postsuper -r` [strip the mark](requeued-mail-lost-its-mark.md).

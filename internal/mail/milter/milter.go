@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/netip"
 	"time"
 
 	protocol "github.com/d--j/go-milter"
@@ -53,9 +52,7 @@ type Config struct {
 	// Action is for a listing that rests on stamps, and ClaimAction for one
 	// that rests on claims, which enough liars can make of anything.
 	Action, ClaimAction Action
-	// Hosts are the networks of the site's other mail servers.
-	Hosts []netip.Prefix
-	Log   *slog.Logger
+	Log                 *slog.Logger
 }
 
 // actionFor refuses only what is listed as spam now. Sightings show only bulk, and a remembered listing, which has no count, is too old to act on alone.
@@ -73,7 +70,7 @@ func (c Config) actionFor(r scan.Result) Action {
 func Serve(ctx context.Context, l net.Listener, c Config) error {
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	pauses, ours := keepVigil(serving), &site{networks: c.Hosts}
+	pauses, ours := keepVigil(serving), &c.Scanner.Site
 	server := protocol.NewServer(
 		protocol.WithMilter(func() protocol.Milter {
 			return &session{config: c, pauses: pauses, site: ours, message: c.Scanner.Receive()}

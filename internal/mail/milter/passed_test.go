@@ -36,6 +36,7 @@ func TestOnlyAMessageThatHasPassedKeepsItsHeader(t *testing.T) {
 		"back from a filter":     {"127.0.0.1", "B2", ours + queued + empty, "remove 1\n" + kept},
 		"back by sendmail":       {"sendmail", "B2", queued + empty, kept},
 		"copied by a stranger":   {"192.0.2.7", "B2", ours + queued + empty, "remove 1\n" + judged},
+		"by one on the LAN":      {"192.168.7.7", "B2", queued + empty, judged},
 		"altered":                {"192.0.2.7", "A1", "X-Tallyfold: known\r\n" + empty, "remove 1\n" + judged},
 		"never queued here":      {"127.0.0.1", "B2", ours + empty, "remove 1\n" + judged},
 		"another author's":       {"sendmail", "B2", ours + queued + "From: eve@a.example\r\n\r\n", "remove 1\naccept"},
@@ -70,7 +71,7 @@ func TestAcceptedMailIsNotJudgedByAMilterThatHasJustStarted(t *testing.T) {
 		"below the filter's own line":  {"", "127.0.0.1", from("127.0.0.1", received("mx (mx [127.0.0.1]) (amavis) with ESMTP id x")) + queued, "accept"},
 		"a local user's":               {"", "127.0.0.1", "Received: by mx (Postfix, from userid 1000)\n\tid A1; Mon\r\n", "accept"},
 		"a user's, before the queue":   {"", "127.0.0.1", received("mx (Postfix) with ESMTPSA"), "accept"},
-		"with its lines removed":       {behindFilter, "192.0.2.9", "", "accept"},
+		"with its lines removed":       {"ACCEPTED", "192.0.2.9", "", "accept"},
 		"from a backup host":           {"", "198.51.100.2", backup, "accept"},
 		"from Exim":                    {"", "198.51.100.2", received("mx2 with esmtps  (TLS1.3) tls TLS_AES\n\t(Exim 4.96)\n\t(envelope-from <a@b.example>)\n\tid 1a-2b"), "accept"},
 		"a backup's, before the queue": {"", "127.0.0.1", from("198.51.100.2", unqueued) + backup, "accept"},
@@ -79,11 +80,13 @@ func TestAcceptedMailIsNotJudgedByAMilterThatHasJustStarted(t *testing.T) {
 		"forged, through a gateway":    {"", "127.0.0.1", backup + queued, "550"},
 		"before the queue":             {"", "127.0.0.1", received("mx (Postfix) with ESMTP") + queued, "550"},
 		"with a forged line":           {"", "192.0.2.7", queued, "550"},
+		"forged, through a proxy":      {"INBOUND", "127.0.0.1", queued, "550"},
+		"forged, and fetched":          {"", "127.0.0.1", "Received: from pop.example [192.0.2.9] by mx with POP3 (fetchmail)\r\n" + queued, "550"},
 		"fetched from elsewhere":       {"", "127.0.0.1", backup, "550"},
 	} {
 		node := listedAsSpam("stamp")
 		c := configFor(node)
-		c.Hosts = []netip.Prefix{netip.MustParsePrefix("198.51.100.0/29"), netip.MustParsePrefix("0.0.0.0/0")}
+		c.Scanner.Site.Networks = []netip.Prefix{netip.MustParsePrefix("198.51.100.0/29"), netip.MustParsePrefix("0.0.0.0/0")}
 		got := arrival{daemon: tc.daemon, client: tc.client, queueID: "B2", message: tc.fields + plain}.at(t, serve(t, c))
 		if counted := node.last.Load() != nil; got != tc.want || counted != (tc.want == "550") {
 			t.Errorf("%s: did %q, want %q; counted: %v", name, got, tc.want, counted)
@@ -102,6 +105,21 @@ func TestMailIsScannedWhateverTheServerOffersOrKnowsOfItsClient(t *testing.T) {
 	} {
 		if got := converse(t, address, start, packets(plain), packet('E', "")); got != "X-Tallyfold popular; scheme=claim\naccept" {
 			t.Errorf("%s: did %q", name, got)
+		}
+	}
+}
+
+func TestAQueueIdThatIsUsedAgainBringsNoMark(t *testing.T) {
+	for _, shown := range []bool{true, false} {
+		address := serve(t, configFor(finding(client.Spam, "claim")))
+		arrival{client: "192.0.2.7", queueID: "A1", message: plain}.at(t, address)
+		const own = "From: ada@relay.example\r\n\r\n"
+		if shown { // Postfix shows no milter its own bounces.
+			arrival{client: "sendmail", queueID: "A1", message: own}.at(t, address)
+		}
+		back := arrival{daemon: "ACCEPTED", client: "127.0.0.1", queueID: "B2", message: "Received: by mx (Postfix) id A1\r\n" + own}
+		if got := back.at(t, address); got != "accept" {
+			t.Errorf("did %q", got)
 		}
 	}
 }

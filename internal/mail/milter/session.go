@@ -2,7 +2,6 @@ package milter
 
 import (
 	"fmt"
-	"hash/maphash"
 	"io"
 	"log/slog"
 	"net"
@@ -11,9 +10,9 @@ import (
 
 	protocol "github.com/d--j/go-milter"
 
-	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/known"
 	"tallyfold.org/tallyfold/internal/mail/scan"
+	"tallyfold.org/tallyfold/internal/mail/site"
 )
 
 // maxIncomingHeaders is twice the hops that Postfix lets a message make. Each
@@ -35,14 +34,15 @@ const (
 	maxRereadBytes = 256 << 20
 )
 
-var authorSeed = maphash.MakeSeed()
+// ways has them by the milter_macro_daemon_name of an smtpd.
+var ways = map[string]site.Way{"INBOUND": site.Inbound, "ACCEPTED": site.Accepted}
 
 // session is one connection of a mail server, which brings one message after another.
 type session struct {
 	protocol.NoOpMilter
 	config Config
 	pauses *vigil
-	site   *site
+	site   *site.Site
 	// host is the name of the client, and client its address.
 	host, client string
 	// local says that the mail was handed to sendmail, which Postfix shows as a connection from no port on loopback.
@@ -57,7 +57,7 @@ type session struct {
 	// result and author are the values of our header and of From. junk says that a filter's field calls it spam.
 	result, author string
 	junk           bool
-	hops           []hop
+	arrival        site.Arrival
 	// outgoing says that one of the relay's own users sends it, so it is not mail that the relay has received.
 	outgoing bool
 	// addressed is when the last recipient was named. The mail server waits for that answer before it sends any text.
@@ -69,12 +69,12 @@ func (s *session) reset() {
 	s.incomingHeaders, s.headerBytes = 0, 0
 	s.blindCopies, s.result, s.author, s.junk = false, "", "", false
 	clear(s.dropped[:])
-	s.hops = nil
+	s.arrival = site.Arrival{}
 }
 
 func (s *session) Connect(host, _ string, port uint16, address string, m protocol.Modifier) (*protocol.Response, error) {
 	program, _, _ := strings.Cut(m.Get(protocol.MacroMTAVersion), " ")
-	s.site.programs.Put(m.Get(protocol.MacroMTAFQDN), program)
+	s.site.Meet(m.Get(protocol.MacroMTAFQDN), program)
 	s.host, s.client, s.local = host, address, port == 0 && net.ParseIP(address).IsLoopback()
 	return protocol.RespContinue, nil
 }
@@ -100,8 +100,8 @@ func (s *session) Header(name, value string, m protocol.Modifier) (*protocol.Res
 		s.result = strings.TrimSpace(value)
 	case strings.EqualFold(name, "From"):
 		s.author = strings.TrimSpace(value)
-	case strings.EqualFold(name, "Received") && len(s.hops) < maxHops:
-		s.hops = append(s.hops, readHop(value))
+	case strings.EqualFold(name, "Received"):
+		s.arrival.AddReceived(value)
 	case s.headerBytes+len(value) > maxSearchedBytes || known.SaysJunk(name, value):
 		s.junk = true
 	}
@@ -152,19 +152,20 @@ func (s *session) EndOfMessage(m protocol.Modifier) (*protocol.Response, error) 
 		log.Warn("rejecting a message with more Bcc fields than can be removed", "most", s.removable())
 		return protocol.RejectWithCodeAndReason(550, "5.6.0 This message has too many Bcc fields to hide; send it without them")
 	}
-	here := placeOf(m)
-	first, again := s.site.passages.Get(here)
-	earlier := s.site.earlierHop(s.host, s.client, s.hops)
-	switch {
-	case s.outgoing || earlier.authenticated:
-		return protocol.RespAccept, s.removeHeaders(m)
-	case again && s.incomingHeaders == 1 && s.result == first.result: // This is the end of the server's list of milters.
-		s.confirm(log, first.result)
+	s.describeArrival(m)
+	switch earlier, passed := s.site.Passed(s.arrival); {
+	case s.outgoing:
+		return protocol.RespAccept, s.replaceHeaders(m, "")
+	case s.site.Repeats(s.arrival): // This is the end of the server's list of milters.
+		s.confirm(log, s.result)
 		return protocol.RespAccept, nil
-	case s.local || earlier.queueID != "" || m.Get(protocol.MacroDaemonName) == behindFilter:
-		return protocol.RespAccept, s.passOn(log, m, earlier.place)
+	case passed:
+		if earlier.Filtered {
+			s.confirm(log, earlier.Result)
+		}
+		return protocol.RespAccept, s.replaceHeaders(m, earlier.Result)
 	}
-	s.message.SetQueueID(here.server, here.queueID)
+	s.message.SetQueueID(s.arrival.Server, s.arrival.QueueID)
 	result := s.config.Scanner.Scan(log, s.message)
 	action := s.config.actionFor(result)
 	log.Info("message", "action", action, "outcome", result.String())
@@ -177,32 +178,16 @@ func (s *session) EndOfMessage(m protocol.Modifier) (*protocol.Response, error) 
 	return protocol.RespAccept, s.replaceHeaders(m, result.String())
 }
 
-func placeOf(m protocol.Modifier) place {
-	return place{server: m.Get(protocol.MacroMTAFQDN), queueID: m.Get(protocol.MacroQueueId)}
-}
-
-// passOn gives a message that is not to be judged the header that it had at its earlier place, if it had one.
-func (s *session) passOn(log *slog.Logger, m protocol.Modifier, earlier place) error {
-	first, remembered := s.site.passages.Get(earlier)
-	sameAuthor := first.author == maphash.String(authorSeed, s.author)
-	status, _, _ := strings.Cut(first.result, ";")
-	// A local user can speak SMTP too. But Postfix may rewrite From on a later pass, and that must shed no mark.
-	if remembered && !sameAuthor && net.ParseIP(s.client).IsLoopback() && !(client.Finding{Status: status}).Marked() {
-		return s.removeHeaders(m)
+func (s *session) describeArrival(m protocol.Modifier) {
+	a := &s.arrival
+	a.Server, a.QueueID, a.Way = m.Get(protocol.MacroMTAFQDN), m.Get(protocol.MacroQueueId), ways[m.Get(protocol.MacroDaemonName)]
+	a.Host, a.Client, a.Author = s.host, s.client, s.author
+	if s.local {
+		a.Way = site.Sendmail
 	}
-	if !remembered { // The host may be one that uses the scan port.
-		first.result, remembered = s.config.Scanner.Answered(earlier.queueID)
+	if s.incomingHeaders == 1 {
+		a.Result = s.result
 	}
-	switch {
-	case remembered && (!s.local || sameAuthor):
-		if earlier.server == placeOf(m).server { // It has got past a content filter.
-			s.confirm(log, first.result)
-		}
-		return s.replaceHeaders(m, first.result)
-	case s.incomingHeaders == 1 && !s.local: // A forged one was removed when the site took the message.
-		return s.replaceHeaders(m, s.result)
-	}
-	return s.removeHeaders(m)
 }
 
 func (s *session) confirm(log *slog.Logger, result string) {
@@ -220,8 +205,8 @@ func (s *session) replaceHeaders(m protocol.Modifier, result string) error {
 	if err := s.removeHeaders(m); err != nil {
 		return err
 	}
-	if here := placeOf(m); here.queueID != "" {
-		s.site.passages.Put(here, passage{result: result, author: maphash.String(authorSeed, s.author)})
+	if s.site.Note(s.arrival, result); result == "" {
+		return nil
 	}
 	if keepsSpace(m) {
 		result = " " + result

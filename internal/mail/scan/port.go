@@ -2,6 +2,7 @@ package scan
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -12,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/site"
 	"tallyfold.org/tallyfold/internal/node/access"
 )
 
@@ -66,21 +69,44 @@ func (s *Scanner) answer(w http.ResponseWriter, r *http.Request, log *slog.Logge
 		return
 	}
 	// A filter that Exim calls gets what Exim got. It is not told the signer, since only Exim knows whether the message is accepted.
-	line, again := s.Answered(in.queueID)
-	if !again || in.server != "" {
-		result := s.Scan(log, in)
-		line = result.String()
-		log.Info("message", "outcome", line)
-		if result.Signer = ""; in.server != "" && in.queueID != "" && len(in.queueID) <= maxAddressBytes {
-			s.answers.Put(in.queueID, result.String())
-		}
+	line, again := s.answers.Get(in.queueID)
+	if in.server != "" && in.queueID != "" && len(in.server)+len(in.queueID) <= maxAddressBytes {
+		line = s.scanOnce(log, in)
+		s.answers.Put(in.queueID, signerField.ReplaceAllString(line, ""))
+	} else if !again {
+		line = s.scanAndLog(log, in)
 	}
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	fmt.Fprintln(w, line)
 }
 
-// Answered returns what the port told a mail server of a recent message, without its signer.
-func (s *Scanner) Answered(queueID string) (line string, found bool) { return s.answers.Get(queueID) }
+var signerField = regexp.MustCompile(`; signer=[^;]*`)
+
+func (s *Scanner) scanAndLog(log *slog.Logger, in *Incoming) string {
+	line := s.Scan(log, in).String()
+	log.Info("message", "outcome", line)
+	return line
+}
+
+// scanOnce gives what another of the site's servers has accepted the answer that it had there.
+func (s *Scanner) scanOnce(log *slog.Logger, in *Incoming) string {
+	h := readHeader(in.raw)
+	a := site.Arrival{Server: in.server, QueueID: in.queueID, Way: site.Inbound, Client: in.client, Author: h.Get("From")}
+	if result := h.only(HeaderName); len(result) <= maxResultBytes && resultForm.MatchString(result) {
+		a.Result = result
+	}
+	for i, received := range h.Values("Received") {
+		if i > 0 || !strings.Contains(received, in.queueID) { // Exim has added its own by now.
+			a.AddReceived(received)
+		}
+	}
+	earlier, passed := s.Site.Passed(a)
+	if !passed {
+		earlier.Result = s.scanAndLog(log, in)
+	}
+	s.Site.Note(a, earlier.Result)
+	return cmp.Or(earlier.Result, withStatus(client.Uncounted, reasonOwn).String())
+}
 
 func (in *Incoming) setEnvelope(h http.Header) {
 	in.SetClient(h.Get("Client-IP"))

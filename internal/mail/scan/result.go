@@ -14,6 +14,7 @@ const HeaderName = "X-Tallyfold"
 const (
 	reasonTooLarge = "too_large"
 	reasonBusy     = "busy"
+	reasonOwn      = "own"
 	reasonFault    = "fault"
 )
 

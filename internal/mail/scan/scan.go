@@ -22,6 +22,7 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/dkim"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
+	"tallyfold.org/tallyfold/internal/mail/site"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -53,6 +54,9 @@ type Config struct {
 
 // Scanner is safe for concurrent use.
 type Scanner struct {
+	// Site is shared by the milter and the scan port.
+	Site site.Site
+
 	config Config
 	room   *semaphore.Weighted
 	// parsers has a token for each message that is being parsed.
@@ -70,7 +74,7 @@ type Scanner struct {
 	lately [1024]atomic.Uint32
 	tally  *tally
 	// answers are those that the scan port gave mail servers, by their queue ids.
-	answers Recent[string, string]
+	answers site.Recent[string, string]
 }
 
 type description struct {
