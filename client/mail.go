@@ -33,7 +33,8 @@ type Message struct {
 	FamiliarKeys []Key    `json:"familiar_keys,omitempty" doc:"If it is aligned, the keys in its sender's own scope. They replace the others if the relay accepted that sender on an earlier day."`
 	Traits       []Trait  `json:"traits,omitempty" doc:"What near copies tend to share. A listing of these only hints."`
 	Whole        Hex      `json:"exact,omitempty" doc:"A digest of its words, links and files, from which the node makes its key in the count of spam reports."`
-	Outline      Hex      `json:"whole,omitempty" doc:"A digest of its words, linked domains and some files, under which listings, clearings and allow entries may have been stored. Beside exact it is not reported, and refuses nothing."`
+	Outline      Hex      `json:"whole,omitempty" doc:"A digest of its words, linked domains and some files, under which listings, clearings and allow entries may have been stored. Beside exact it refuses nothing, and is reported only if the message is bare."`
+	Bare         bool     `json:"bare,omitempty" doc:"It has no number, file, address or link that only exact covers."`
 	Spared       bool     `json:"spared,omitempty" doc:"It may be one person's mail, as a bounce or a code is. Its keys are not reported, and only hint."`
 	Reply        bool     `json:"reply,omitempty" doc:"It names a message that it answers, and is not automatic. Its traits are learnt as stock, and not looked up."`
 	From         string   `json:"from,omitempty" doc:"The address of the author, if there is exactly one."`

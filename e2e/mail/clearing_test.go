@@ -212,7 +212,7 @@ for path in sys.stdin.read().split("\n"):
 		}
 	}
 	t.Logf("it differs for %d of %d wanted messages, and %d of %d spams", missed[true], all[true], missed[false], all[false])
-	if all[true] == 0 || 200*missed[true] > all[true] {
-		t.Errorf("want a corpus in $%s, and at most one miss in 200 wanted messages", corpusEnv)
+	if all[true] == 0 || missed[true] > 0 {
+		t.Errorf("want a corpus in $%s, and no miss among wanted messages", corpusEnv)
 	}
 }

@@ -74,6 +74,21 @@ func (b *Book) Cleared(fingerprint []byte) bool {
 	return cleared
 }
 
+// ClearedBy is Cleared, but counts only the requests whose keys fit.
+func (b *Book) ClearedBy(fingerprint []byte, fit func(keys []string) bool) bool {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	var askers []Asker
+	for a := range b.askers(string(fingerprint)) {
+		if i := slices.IndexFunc(a.Plea.Requests, func(r Request) bool {
+			return r.Until > b.now && slices.Contains(r.Keys, string(fingerprint)) && fit(r.Keys)
+		}); i >= 0 {
+			askers = append(askers, Asker{a.Plea, &a.Plea.Requests[i]})
+		}
+	}
+	return b.voices.Suffice(askers)
+}
+
 // Voices returns those that it goes by.
 func (b *Book) Voices() *Voices {
 	b.mu.RLock()

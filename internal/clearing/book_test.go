@@ -90,10 +90,11 @@ func TestRevising(t *testing.T) {
 	}{
 		"asking again renews":               {[]Change{asks(day, "a", "b"), asks(2*day, "a", "b")}, []Change{asks(2*day, "a", "b")}},
 		"one key does not cut a message's":  {[]Change{asks(day, "a", "b"), asks(day, "a")}, []Change{asks(day, "a", "b"), asks(day, "a")}},
+		"nor a message one key's":           {[]Change{asks(9*day, "a"), asks(day, "a", "b")}, []Change{asks(9*day, "a"), asks(day, "a", "b")}},
 		"any key undoes a message":          {[]Change{asks(day, "a", "b"), undoes("b")}, nil},
 		"a message undoes any of its keys":  {[]Change{asks(day, "b"), undoes("a", "b")}, nil},
 		"another with the same words stays": {[]Change{asks(day, "a", "b"), asks(day, "a", "c"), undoes("a", "c")}, []Change{asks(day, "a", "b")}},
-		"a fingerprint goes before a file":  {[]Change{asks(day, "a", "b", "c"), asks(day, "a", "wide"), undoes("a")}, []Change{asks(day, "a", "b", "c")}},
+		"a fingerprint goes before a file":  {[]Change{asks(day, "a", "b", "c"), asks(day, "a"), undoes("a")}, []Change{asks(day, "a", "b", "c")}},
 		"another keeps a shared key":        {[]Change{asks(day, "a", "b"), asks(day, "c", "b"), undoes("a", "b")}, []Change{asks(day, "c", "b")}},
 	} {
 		if got := rulestest.Must(a.Revise(nil, start, tc.changes...)).Again(start); fmt.Sprint(got) != fmt.Sprint(tc.want) {
@@ -339,5 +340,26 @@ func BenchmarkDrawOf400000(b *testing.B) {
 	}
 	for b.Loop() {
 		draw(ids, []byte("a seed"))
+	}
+}
+
+func TestUndoingAKeyOfTwoEditionsTakesBackNeither(t *testing.T) {
+	_, err := newRealm(4).member(0).Revise(nil, start, asks(day, "a", "b"), asks(day, "a", "c"), undoes("a"))
+	if !errors.Is(err, ErrNotAsked) || !strings.Contains(err.Error(), fmt.Sprintf("%x", key("b"))) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestOnlyRequestsThatFitAreCounted(t *testing.T) {
+	r := newRealm(4)
+	b := NewBook(r.voices(), start)
+	wide := func(keys []string) bool { return !slices.Contains(keys, key("narrow")) }
+	plead(t, b, r.member(0), asks(day, "words"))
+	plead(t, b, r.member(1), asks(2*day, "words", "narrow"), asks(day, "other"))
+	for _, want := range []bool{false, true} {
+		if b.ClearedBy([]byte(key("words")), wide) != want {
+			t.Errorf("want %v", want)
+		}
+		plead(t, b, r.member(1), asks(day, "words"))
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -105,22 +104,17 @@ func (c Change) applyTo(requests []Request) ([]Request, error) {
 			c.Under = min(c.Under, r.Under)
 		}
 	}
-	covered := func(r Request) bool { return r.Keys[0] == c.Keys[0] && r.within(c.Request) }
+	covered := func(r Request) bool {
+		return r.Keys[0] == c.Keys[0] && r.within(c.Request) && (len(r.Keys) > 1 || len(c.Keys) == 1) // A lone key is for all mail that has it.
+	}
 	return append(slices.DeleteFunc(requests, covered), c.Request), nil
 }
 
 // undo takes back the requests that fit best. Where it could mean either of two messages, it takes back neither.
 func (c Change) undo(requests []Request) ([]Request, error) {
-	fewest := math.MaxInt
-	for _, r := range requests {
-		if r.Keys[0] == c.Keys[0] {
-			fewest = min(fewest, len(r.Keys))
-		}
-	}
 	for _, fits := range []func(Request) bool{
 		func(r Request) bool { return r.within(c.Request) && c.within(r) },
 		func(r Request) bool { return r.within(c.Request) },
-		func(r Request) bool { return len(c.Keys) == 1 && r.Keys[0] == c.Keys[0] && len(r.Keys) == fewest },
 	} {
 		if slices.ContainsFunc(requests, fits) {
 			return slices.DeleteFunc(requests, fits), nil
@@ -132,7 +126,15 @@ func (c Change) undo(requests []Request) ([]Request, error) {
 		return nil, fmt.Errorf("%w: no request of yours has %x", ErrNotAsked, c.Keys[0])
 	}
 	if len(c.Keys) > 1 || slices.ContainsFunc(requests[first+1:], has) {
-		return nil, fmt.Errorf("%w: several messages share %x; name the request as `clear --list` does, such as %x", ErrNotAsked, c.Keys[0], requests[first].Keys[0])
+		return nil, fmt.Errorf("%w: several messages share %x; give the file that was cleared, or a key of one request alone, such as %x",
+			ErrNotAsked, c.Keys[0], ownKey(requests, first))
 	}
 	return slices.Delete(requests, first, first+1), nil
+}
+
+// ownKey returns a key that only one of the requests has, or else its first.
+func ownKey(requests []Request, i int) string {
+	return lo.FindOrElse(requests[i].Keys, requests[i].Keys[0], func(key string) bool {
+		return lo.CountBy(requests, func(r Request) bool { return slices.Contains(r.Keys, key) }) == 1
+	})
 }

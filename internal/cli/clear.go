@@ -55,7 +55,7 @@ The keys and the reason are public. The message does not leave this machine.`,
 		}
 		changes := make([]clearing.Change, len(args))
 		for i, arg := range args { // All are read first, so that a slip in one asks for none.
-			keys, err := keysToClear(cmd.InOrStdin(), arg, *signer, *undo)
+			keys, err := keysToClear(cmd.InOrStdin(), arg, *signer)
 			if err == nil {
 				changes[i], err = clearing.NewChange(keys, *reason, time.Now(), *life, *undo)
 			}
@@ -79,8 +79,8 @@ The keys and the reason are public. The message does not leave this machine.`,
 }
 
 // keysToClear takes an argument for a fingerprint only if no file has that name.
-func keysToClear(stdin io.Reader, arg, signer string, undo bool) (keys [][]byte, err error) {
-	r := client.ClearRequest{Signer: signer, Undo: undo}
+func keysToClear(stdin io.Reader, arg, signer string) (keys [][]byte, err error) {
+	r := client.ClearRequest{Signer: signer}
 	if arg == "-" {
 		r.Message, err = io.ReadAll(stdin)
 	} else {

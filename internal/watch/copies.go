@@ -33,6 +33,9 @@ func (w *Watcher) complete(ctx context.Context, events []Event, epoch uint64) er
 			for _, key := range slices.Compact(slices.Sorted(slices.Values(append([]string{c.ScoredBy}, c.Keys...)))) {
 				_, asked := slices.BinarySearch(keys, key)
 				for _, e := range byKey[key] {
+					if c.Exempt && e.Kind == Listed {
+						w.exempt.add(c, key)
+					}
 					if asked && e.concerns(c) && !named[naming{e, c.Delivery}] {
 						named[naming{e, c.Delivery}] = c.QueueID != "" // The milter may have sent it twice.
 						e.Copies = append(e.Copies, c)

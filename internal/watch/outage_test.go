@@ -143,3 +143,20 @@ func TestAClearingNamesTheCopiesThatAnotherKeyMarked(t *testing.T) {
 		t.Errorf("it tells %v (%v)", events, err)
 	}
 }
+
+func TestACopyIsNamedOnceItsAllowEntryIsRemoved(t *testing.T) {
+	k := &keeper{listed: true, copies: []client.Copy{{At: time.Now().Add(-time.Hour), Status: client.NotPopular, Keys: []string{"aa"}}}}
+	server := httptest.NewServer(k)
+	defer server.Close()
+	w := Watcher{Node: client.New(server.URL, nil)}
+	for step, want := range []int{0, 0, 1, 0} {
+		k.copies[0].Exempt, w.exempt.nextTry, w.gap.nextTry = step < 2, time.Time{}, time.Time{}
+		events, err := w.poll(t.Context())
+		for _, e := range events {
+			want -= len(e.Copies)
+		}
+		if err != nil || want != 0 {
+			t.Errorf("step %d: told %+v (%v)", step, events, err)
+		}
+	}
+}

@@ -24,6 +24,8 @@ type arrival struct {
 	at int64
 }
 
+func arrivalOf(c client.Copy) arrival { return arrival{c.Delivery, c.At.Unix()} }
+
 // findUnjudged adds to the gap the keys of new ones, and of those whose clearing has ended. It may be repeated.
 func (w *Watcher) findUnjudged(ctx context.Context, reset bool, uncleared []string) error {
 	status, err := w.Node.Status(ctx)
@@ -38,7 +40,7 @@ func (w *Watcher) findUnjudged(ctx context.Context, reset bool, uncleared []stri
 	seen := map[arrival]bool{}
 	var missed []client.Copy
 	for _, c := range copies {
-		id := arrival{c.Delivery, c.At.Unix()}
+		id := arrivalOf(c)
 		if seen[id] = true; c.Unjudged() && !w.unjudged.seen[id] && !c.At.Before(w.began.Truncate(time.Second)) {
 			missed = append(missed, c)
 		}

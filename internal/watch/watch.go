@@ -59,6 +59,7 @@ type Watcher struct {
 	epoch    uint64
 	gap      gap
 	unjudged unjudged
+	exempt   exempt
 	// began is the first Since, or else when the watcher first asked.
 	began time.Time
 }
@@ -127,6 +128,9 @@ func (w *Watcher) poll(ctx context.Context) (events []Event, err error) {
 	uncleared := missingFrom(cleared, w.cleared)
 	if !w.NoCopies {
 		if err := w.findUnjudged(ctx, changes.Reset, uncleared); err != nil {
+			return nil, err
+		}
+		if err := w.findUnexempted(ctx); err != nil {
 			return nil, err
 		}
 	}

@@ -6,12 +6,12 @@
 
 **Cause.** That half is a fingerprint too, and was unlisted.
 
-**Fix.** The port keeps the endings of long listed fingerprints, and answers NOERROR with no address for those.
+**Fix.** The port keeps the endings of long fingerprints, listed or remembered by name, and answers NOERROR with no address for those.
 
-**What remains.** A lapsed listing has only a hash, so its ending is unknown. The manual's cut at 63 has no such trouble at a node. The file for rbldnsd is unchanged, and has no name above a key of over 63 digits.
+**What remains.** A listing that was fetched from others has only a hash, so its ending is unknown. The manual's cut at 63 has no such trouble at a node. The file for rbldnsd is unchanged, and has no name above a key of over 63 digits.
 
-**Tests.** `TestANameAboveAListedOneExists` (internal/mail/dnslist), `TestAnItemEndsALongerOneOnceThatIsListed` (internal/mail/inlet).
+**Tests.** `TestANameAboveAListedOneExists` (internal/mail/dnslist), `TestAnItemEndsALongerOneOnceThatIsListed`, `TestAnItemEndsALongerOneThatIsRemembered`, `TestAnItemEndsALongerOneFromBeforeTheStart` (internal/mail/inlet).
 
 **Cost.** A miss also reads the list's latest changes. Each listed fingerprint of 32 bytes or more is indexed.
 
-**Expected to fail,** for what remains: `TestAnItemEndsALongerOneThatIsRemembered`.
+**Expected to fail,** for what remains: `TestAnItemEndsALongerOneThatWasFetched`.

@@ -10,4 +10,6 @@
 
 **Test.** `TestAWrappingThatCameFromOutsideStaysOn`.
 
-**Cost.** A wrapping with no header of ours still comes off, since SpamAssassin's own has none behind the milter. So does a forged one that came while the milter or its node was down.
+A forged wrapping still came off if it had arrived while the milter or its node was down. One that has passed by SMTP now needs the milter's header to name the enclosed message (`TestAWrappingThatWasSentComesOffOnlyByTheMiltersWord`).
+
+**Cost.** Where SpamAssassin wraps mail that then goes on by SMTP with no such header, the enclosed message must be reported by itself.

@@ -6,8 +6,8 @@
 
 **Cause.** The field had kept its name and changed its meaning. Old and new reports are of different keys.
 
-**Fix.** `whole` means what it did, and the new digest is `exact`. **F27 is open.** Reporting the old key too would join the counts, but a phishing copy has its original's old key, so that is E1 again.
+**Fix.** `whole` means what it did, and the new digest is `exact`. **F27 is mostly open.** Reporting the old key too would join the counts, but a phishing copy has its original's old key, so that is E1 again. We hold a wrong mark to be worse. So the old key is reported only of a message that has nothing which it leaves out. That is the tester's letter, but only 5 of the corpus's 637 spams that can be marked.
 
-**Test.** `TestAFilterThatGivesOnlyAnOutlineFindsWhatWasStored`; `TestReportsFromBeforeAndAfterTheUpgradeCountTogether` is marked.
+**Test.** `TestAFilterThatGivesOnlyAnOutlineFindsWhatWasStored`, `TestReportsFromBeforeAndAfterTheUpgradeCountTogether`; `TestReportsOfALinkToAnothersPageCountTogetherOverTheUpgrade` is marked.
 
-**Cost.** None.
+**Cost.** One more key in the report of such a message, and the field `bare` in the API.

@@ -10,4 +10,6 @@
 
 **Test.** `TestClearAndRspamdMakePyzorsDigest` compares the three programs.
 
-**Cost.** None. `clear` still differs from Pyzor for 11 of the corpus's 4,150 wanted messages, whose cause we did not trace.
+That left 11 of the corpus's 4,150 wanted messages. Nine have a line that begins `>From`, which `clear` took for an mbox's escape; it now asks for both digests. Two are delivery reports, whose status Python reads as headers. `TestTheDigestThatIsClearedIsPyzors` now allows no miss among them. Some malformed spams still differ.
+
+**Cost.** None.

@@ -1,4 +1,4 @@
-# Undoing one file took back another with the same words (F21, F33, F34)
+# Undoing one file took back another with the same words (F21, F33, F34, F42)
 
 **Found by** a model that attacked the fixes to clearing, and had not written them.
 
@@ -8,8 +8,8 @@
 
 **Fix.** An undoing takes back the request with just its keys, if there is one. Only otherwise does it look for a looser fit, and for a file never one with other keys: in the first form, undoing the copy twice still undid the letter (F33).
 
-**What remains (F34).** A file's keys have changed since 32c8f12, so a request from then looks like another edition's. It is undone by its fingerprint, and `clear` says so to a member.
+A file's keys have changed since 32c8f12, so a request from then looked like another edition's, and stayed (F34). A file now names its former key too. Undoing a fingerprint took back all the editions that began with it (F42); that rule is gone.
 
-**Tests.** `TestRevising`.
+**Tests.** `TestRevising`, `TestUndoingAKeyOfTwoEditionsTakesBackNeither`, `TestAFileNamesItsOutlineAndBothDigestsThatAnMboxAllows`.
 
 **Cost.** A message that was cleared both by its file and by its fingerprint takes two undoings.

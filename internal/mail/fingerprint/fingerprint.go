@@ -59,7 +59,7 @@ type Sketch struct {
 	copies         [][]byte
 	traits         []client.Trait
 	outline, whole []byte
-	reply          bool
+	reply, bare    bool
 	// sources are the text parts that were read, decoded but with their markup.
 	sources [][]byte
 }
@@ -71,7 +71,7 @@ func Read(raw []byte) Sketch {
 	personal := b.isPersonal(written)
 	s := Sketch{Spared: b.spared(written, personal), copies: b.copies(), traits: b.traits(), sources: b.sources}
 	s.outline = outlineOf(s.copies, s.traits)
-	s.whole = b.whole(s, personal)
+	s.whole, s.bare = b.whole(s, personal)
 	// A bounce names the message that it answers too, and must not escape the hints by that.
 	s.reply = isReply(b.header) && !isAutomatic(b.header)
 	if b.enclosed != nil && isAutomatic(b.header) {
@@ -90,7 +90,7 @@ func (s Sketch) Describe(m *client.Message) {
 	domain := domainOf(m.From)
 	m.Named = m.Aligned && s.names(domain)
 	m.Spared, m.Reply, m.Traits, m.Whole = s.Spared != "", s.reply, slices.Clone(s.traits), s.whole
-	m.Outline = s.outline
+	m.Outline, m.Bare = s.outline, s.bare
 	for _, digest := range s.copies {
 		m.Keys = append(m.Keys, client.Key{Fingerprint: keyOf(ScopeOf(*m), "copy", digest)})
 		if m.Aligned { // Only the node can tell whether the sender is familiar.
@@ -166,6 +166,3 @@ func scramble(x uint64) uint64 {
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31
 }
-
-// MayBeCopyKey is false for a fingerprint of another recipe, and for the key of a whole message.
-func MayBeCopyKey(key []byte) bool { return len(key) == Size && bytes.HasSuffix(key, markOf(Version)) }

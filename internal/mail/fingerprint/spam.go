@@ -24,7 +24,7 @@ func SpamKeys(m client.Message) (stranger, familiar []byte) {
 	return spamKeys(WholeVersion, m, m.Whole)
 }
 
-// OutlineKeys are those that stood for a message's whole before [WholeVersion]. No relay reports them,
+// OutlineKeys are those that stood for a message's whole before [WholeVersion]. Relays report them only of bare mail,
 // but stored listings, clearings and allow entries have them.
 func OutlineKeys(m client.Message) (stranger, familiar []byte) {
 	return spamKeys(Version, m, m.Outline)
@@ -40,11 +40,8 @@ func spamKeys(version string, m client.Message, digest []byte) (stranger, famili
 	return keyUnder(version, Spam, "whole", digest), familiar
 }
 
-// NarrowKey is cleared beside a copy key to say that one message was meant, and not all that have its words.
+// NarrowKey is asked for beside a copy key to say that one message was meant, and not all that have its words.
 func NarrowKey(copyKey []byte) []byte { return keyOf(Spam, "narrow", copyKey) }
-
-// WideKey is cleared beside one to say that all were meant. It outweighs the other, so that asking for more never clears less.
-func WideKey(copyKey []byte) []byte { return keyOf(Spam, "wide", copyKey) }
 
 // SpamKeyOfLinks is of all a message's linked domains together, since wanted mail often has one of those that a spam has.
 func SpamKeyOfLinks(t client.Trait) []byte { return keyOf(Spam, t.Kind, slices.Concat(t.Members...)) }

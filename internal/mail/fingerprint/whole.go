@@ -1,6 +1,6 @@
 package fingerprint
 
-// This file digests the whole of a message: its words, and every link and file. Reports of that can get mail refused,
+// This file digests the whole of a message: its words and numbers, its reply address, and every link and file. Reports of that can get mail refused,
 // so it errs towards telling two messages apart. What it cannot parse, it takes as it is written.
 
 import (
@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"io"
 	"maps"
+	"net/textproto"
 	"regexp"
 	"slices"
 	"strings"
@@ -16,25 +17,27 @@ import (
 
 	"golang.org/x/net/html"
 
+	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
 )
 
 // WholeVersion is as [Version], for the keys of that digest alone.
-const WholeVersion = "tallyfold whole 7.44e52ec9"
+const WholeVersion = "tallyfold whole 7.f6c2edb0"
 
 // linkAttributes have a link as their whole value, whatever its form.
 var linkAttributes = []string{"href", "src", "action", "formaction", "background", "data", "poster", "srcset", "xlink:href"}
 
 // whole returns nothing of a message that has no copy key, as one that was not all read.
 // One that may be personal is never refused, and its links may be secrets, so its outline stands for it.
-func (b *body) whole(s Sketch, personal bool) []byte {
+// It is bare if it has nothing that its outline leaves out.
+func (b *body) whole(s Sketch, personal bool) (sum []byte, bare bool) {
 	if s.copies == nil {
-		return nil
+		return nil, false
 	}
 	digest := sha256.New()
 	if personal {
 		digest.Write(s.outline)
-		return digest.Sum(nil)
+		return digest.Sum(nil), false
 	}
 	digest.Write(s.copies[0])
 	found := targets{
@@ -42,9 +45,13 @@ func (b *body) whole(s Sketch, personal bool) []byte {
 		recipients: strings.ToLower(field(b.header, "To") + " " + field(b.header, "Cc")),
 		all:        map[string]bool{},
 	}
+	bare = len(b.fileContents) == 0
 	for _, p := range b.pages {
 		found.addPage(p)
+		digest.Write(binary.BigEndian.AppendUint64(nil, p.text.figures))
+		bare = bare && p.text.figures == 0
 	}
+	found.addReplyAddresses(b.header)
 	_ = binary.Write(digest, binary.BigEndian, uint64(len(b.fileContents))) // A hash takes any write.
 	for _, contents := range b.fileContents {
 		sum, _ := digestLines(contents)
@@ -52,8 +59,21 @@ func (b *body) whole(s Sketch, personal bool) []byte {
 	}
 	for _, target := range slices.Sorted(maps.Keys(found.all)) {
 		_, _ = io.WriteString(digest, target+"\n")
+		bare = bare && s.outlines(target)
 	}
-	return digest.Sum(nil)
+	return digest.Sum(nil), bare
+}
+
+var frontPage = regexp.MustCompile(`^(?:https?://)?(?:www\.)?([a-z\d.-]+)/?$`)
+
+// outlines says whether a target is no more than one of the domains in the message's outline.
+func (s Sketch) outlines(target string) bool {
+	found := frontPage.FindStringSubmatch(target)
+	return found != nil && slices.ContainsFunc(s.traits, func(t client.Trait) bool {
+		return t.Kind == client.Link && slices.ContainsFunc(t.Members, func(member client.Hex) bool {
+			return binary.BigEndian.Uint64(member) == domainMember(found[1])
+		})
+	})
 }
 
 // targets are where a message's links and addresses lead.
@@ -88,6 +108,18 @@ func (t targets) addText(text string) {
 	for token := range strings.FieldsSeq(text) {
 		if token = strings.Trim(token, `.,;:!?"'<>()[]`); mayLead(token) && !t.isRecipient(token) {
 			t.add(token)
+		}
+	}
+}
+
+// addReplyAddresses leaves out the author's, to which answers would go anyway.
+func (t targets) addReplyAddresses(h textproto.MIMEHeader) {
+	author := strings.ToLower(mailbox.Author(field(h, "From")))
+	for _, value := range h.Values("Reply-To") {
+		for token := range strings.FieldsFuncSeq(strings.ToLower(value), func(r rune) bool { return strings.ContainsRune(" \t\"<>(),;", r) }) {
+			if strings.Contains(token, "@") && token != author {
+				t.all["reply to "+token] = true
+			}
 		}
 	}
 }

@@ -76,6 +76,8 @@ type text struct {
 	skipped, capitals int
 	// keyless says that an earlier such run could be a letter, of which nothing reaches the copy key.
 	keyless bool
+	// figures is a hash of its digits, but for those in links and addresses. It is 0 if there are none.
+	figures uint64
 	// start is the text as it was written. It decides only whether the message is spared, and reaches no key.
 	start []byte
 }
@@ -99,6 +101,7 @@ type token struct {
 	link, path, address bool
 	// signs are its characters, other than digits, that could be encoded text.
 	signs, digits int
+	figures       uint64
 }
 
 // full says that nothing which follows can change the keys.
@@ -326,7 +329,7 @@ func blankLinks(phrase []rune) (blanked int) {
 func (k *token) note(r rune) {
 	switch {
 	case unicode.IsDigit(r):
-		k.digits++
+		k.digits, k.figures = k.digits+1, pairOf(k.figures, uint64(r))
 	case r == '@':
 		k.address = !k.path
 	case r == '/':
@@ -387,6 +390,9 @@ func (t *text) takeToken() {
 func (t *text) skip(k token) {
 	if k.letterCount+k.digits > 0 {
 		t.skipped++
+	}
+	if k.digits > 0 && !k.link && !k.address {
+		t.figures = pairOf(t.figures, k.figures)
 	}
 	switch {
 	case k.link && !k.address:

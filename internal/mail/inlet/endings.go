@@ -1,8 +1,12 @@
 package inlet
 
 import (
+	"context"
+	"maps"
 	"math"
+	"slices"
 	"sync"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -10,28 +14,27 @@ import (
 // maxUncutBytes of a fingerprint fit in one label of a DNS name.
 const maxUncutBytes = 31
 
-// endings has the listed items that need several labels, by their last bytes.
+// endings has the listed and remembered items that need several labels, by their last bytes.
 type endings struct {
 	mu     sync.Mutex
+	begun  bool
 	cursor uint64
 	items  map[evidence.Item]map[evidence.Item]bool
 }
 
 func ending(item evidence.Item) evidence.Item { return item[len(item)-evidence.MinFingerprintBytes:] }
 
-// EndsAnother says whether an item's name in the DNS may be above that of a longer one that is listed.
+// EndsAnother says whether an item's name in the DNS may be above that of a longer one that is listed, or remembered by name.
 func (in *Inlet) EndsAnother(item evidence.Item) bool {
 	e := &in.endings
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	changes, next, ok := in.node.List().Changes(e.cursor, math.MaxInt)
-	if e.cursor = next; !ok || e.items == nil {
-		e.items, changes = map[evidence.Item]map[evidence.Item]bool{}, in.node.List().Page("", math.MaxInt)
+	if e.cursor = next; !ok || !e.begun {
+		e.begun, changes = true, in.node.List().Page("", math.MaxInt)
 	}
 	for _, change := range changes {
-		if len(change.Item.Fingerprint()) > maxUncutBytes {
-			e.set(change.Item, change.Count > 0)
-		}
+		e.set(change.Item, true)
 	}
 	for other := range e.items[ending(item)] {
 		if len(other) > len(item) {
@@ -41,7 +44,57 @@ func (in *Inlet) EndsAnother(item evidence.Item) bool {
 	return false
 }
 
+// followNames learns of listings that no question has met, and forgets what the node has. No listing is as short as an epoch.
+func (in *Inlet) followNames(ctx context.Context) {
+	for from := uint64(0); ; {
+		from = in.readNames(from)
+		in.forgetEndings()
+		select {
+		case <-time.After(in.genesis.Epoch):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// readNames returns the part at which to go on: the last, or one that could not be read.
+func (in *Inlet) readNames(from uint64) uint64 {
+	for {
+		names, _, next, err := in.past.Names(from)
+		in.endings.setAll(names, true)
+		if next == 0 || err != nil {
+			return from
+		}
+		from = next
+	}
+}
+
+func (in *Inlet) forgetEndings() {
+	var all []evidence.Item
+	in.endings.mu.Lock()
+	for _, items := range in.endings.items {
+		all = slices.AppendSeq(all, maps.Keys(items))
+	}
+	in.endings.mu.Unlock()
+	in.endings.setAll(slices.DeleteFunc(all, func(item evidence.Item) bool {
+		_, listed := in.node.List().Lookup(item)
+		_, remembered, whole := in.past.Search(item, time.Now())
+		return listed || remembered || !whole
+	}), false)
+}
+
+func (e *endings) setAll(items []evidence.Item, listed bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, item := range items {
+		e.set(item, listed)
+	}
+}
+
 func (e *endings) set(item evidence.Item, listed bool) {
+	if len(item.Fingerprint()) <= maxUncutBytes {
+		return
+	}
 	end := ending(item)
 	if e.items[end] == nil {
 		e.items[end] = map[evidence.Item]bool{}

@@ -32,6 +32,7 @@ type fakeNode struct {
 	observed []evidence.Item
 	// dated is the time that the last of those was given.
 	dated time.Time
+	names []evidence.Item
 	// synced is closed once the disk has all that was observed.
 	synced chan struct{}
 }
@@ -354,9 +355,6 @@ func TestAnItemEndsALongerOneOnceThatIsListed(t *testing.T) {
 }
 
 func TestAnItemEndsALongerOneThatIsRemembered(t *testing.T) {
-	if knownbug.Open(t, "X7", `the name above it does not exist`) {
-		return
-	}
 	in, n := newInlet()
 	long, _ := evidence.NewItem(evidence.Claim, append(make([]byte, 12), item(0).Fingerprint()...))
 	n.list.Add(list.Entry{Item: long, Count: 9, CountedIn: 6})
@@ -389,4 +387,30 @@ func TestARepeatOfWhatIsOnDiskNeedsNoRoomInItsEpoch(t *testing.T) {
 		}
 		time.Sleep(savePatience)
 	})
+}
+
+func (n *fakeNode) Names(uint64) (popular, reported []evidence.Item, next uint64, err error) {
+	return n.names, nil, 0, nil
+}
+
+func endsOneFromBeforeTheStart(t *testing.T, named bool) {
+	synctest.Test(t, func(t *testing.T) {
+		in, n := newInlet()
+		long, _ := evidence.NewItem(evidence.Claim, append(make([]byte, 12), item(0).Fingerprint()...))
+		if named {
+			n.names = append(n.names, long)
+		}
+		go in.Run(t.Context())
+		if synctest.Wait(); !in.EndsAnother(item(0)) {
+			t.Error("the longer item is a hit, and the name above it does not exist")
+		}
+	})
+}
+
+func TestAnItemEndsALongerOneFromBeforeTheStart(t *testing.T) { endsOneFromBeforeTheStart(t, true) }
+
+func TestAnItemEndsALongerOneThatWasFetched(t *testing.T) {
+	if !knownbug.Open(t, "X7", `the name above it does not exist`) {
+		endsOneFromBeforeTheStart(t, false)
+	}
 }

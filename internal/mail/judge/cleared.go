@@ -4,36 +4,38 @@ package judge
 
 import (
 	"encoding/hex"
+	"slices"
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 )
 
-// find returns what the network says of a message. A cleared copy key covers all mail with those words, unless it was
-// cleared for one message. It then leaves out a copy with other links or files that is listed as spam by itself.
+// Clearings are the requests to clear that a node has.
+type Clearings interface {
+	// ClearedBy says whether a key that is cleared would be so by those requests alone whose keys fit.
+	ClearedBy(key []byte, fit func(keys []string) bool) bool
+}
+
+// covering fits the requests for all mail with some words, and those for the one message that has this whole.
+func covering(copyKey, whole []byte) func(keys []string) bool {
+	narrow := string(fingerprint.NarrowKey(copyKey))
+	return func(keys []string) bool {
+		return !slices.Contains(keys, narrow) || slices.Contains(keys, string(whole))
+	}
+}
+
+// find returns what the network says of a message. Any of its own keys clears it. But if it is listed as spam
+// by itself, requests for one other message with its words do not count.
 func find(n Network, plan Plan, spam SpamPlan, named bool) client.Finding {
-	cleared := func(key []byte) (client.Finding, bool) {
+	// Not the key of a message that it returns, or spam would enclose a cleared one.
+	for _, key := range append(present(plan.own), spam.Own...) {
 		v := n.LookUp(n.Schemes()[0], key)
-		return client.Finding{Status: client.Cleared, Fingerprint: v.Fingerprint}, v.Cleared
-	}
-	var byWords, byWhole client.Finding
-	var words, whole bool
-	if plan.own != nil { // Not the key of a message that it returns, or spam would enclose a cleared one.
-		byWords, words = cleared(plan.own)
-	}
-	for i := 0; i < len(spam.Own) && !whole; i++ {
-		byWhole, whole = cleared(spam.Own[i])
-	}
-	if words && !whole {
-		narrow := isNarrow(plan.own, func(key []byte) bool { _, is := cleared(key); return is })
-		own := gravestOf(n, spam.Marks)
-		words = !narrow || !isFirm(own) && own.Status != client.Stale
-	}
-	switch {
-	case words:
-		return byWords
-	case whole:
-		return byWhole
+		if !v.Cleared {
+			continue
+		}
+		if own := gravestOf(n, spam.Marks); !isFirm(own) && own.Status != client.Stale || n.ClearedBy(key, covering(plan.own, spam.Marks[0])) {
+			return client.Finding{Status: client.Cleared, Fingerprint: v.Fingerprint}
+		}
 	}
 	f := spam.outweigh(n, plan.lookUp(n, named))
 	if f.Score > 0 && f.Status != client.Spam && len(spam.Marks) > 0 {
@@ -44,7 +46,3 @@ func find(n Network, plan Plan, spam SpamPlan, named bool) client.Finding {
 
 // wholeBytes of that key are enough to show that a saved copy has been changed.
 const wholeBytes = 4
-
-func isNarrow(copyKey []byte, cleared func(key []byte) bool) bool {
-	return cleared(fingerprint.NarrowKey(copyKey)) && !cleared(fingerprint.WideKey(copyKey))
-}

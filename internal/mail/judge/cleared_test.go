@@ -2,6 +2,7 @@ package judge
 
 import (
 	"encoding/hex"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -47,7 +48,9 @@ func TestACopyIsExemptOnceItsMessageIsClearedOrAllowed(t *testing.T) {
 	raw, _ := hex.DecodeString(words)
 	j, c := newJudge(t), client.Copy{Keys: []string{words, whole}}
 	exempt := func(cleared string) bool {
-		return j.Exempt(c, func(key []byte) bool { return strings.Contains(cleared, hex.EncodeToString(key)) })
+		all, _ := hex.DecodeString(cleared)
+		request := clearedKeys{keys: slices.Collect(slices.Chunk(all, fingerprint.Size))}
+		return j.Exempt(c, func(key []byte) bool { return strings.Contains(cleared, hex.EncodeToString(key)) }, request)
 	}
 	for cleared, want := range map[string]bool{"": false, words: true, whole: true, words + hex.EncodeToString(fingerprint.NarrowKey(raw)): false} {
 		if exempt(cleared) != want {

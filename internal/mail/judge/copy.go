@@ -2,6 +2,7 @@ package judge
 
 import (
 	"encoding/hex"
+	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
@@ -30,13 +31,14 @@ func asDelivered(m client.Message, f client.Finding) client.Finding {
 	return f
 }
 
-// Exempt says of a copy what [find] and the allow list's fingerprints would now say of its message. Its first key is its copy key.
-func (j *Judge) Exempt(c client.Copy, cleared func(key []byte) bool) bool {
+// Exempt says of a copy what [find] and the allow list's fingerprints would now say of its message.
+// Its first key is its copy key, and the next that of its whole.
+func (j *Judge) Exempt(c client.Copy, cleared func(key []byte) bool, requests Clearings) bool {
+	keys := make([][]byte, len(c.Keys))
 	for i, text := range c.Keys {
-		key, _ := hex.DecodeString(text) // copyOf wrote it.
-		if j.Allowed.List().Fingerprint(key) || cleared(key) && (i > 0 || !isNarrow(key, cleared)) {
-			return true
-		}
+		keys[i], _ = hex.DecodeString(text) // copyOf wrote it.
 	}
-	return false
+	return slices.ContainsFunc(keys, func(key []byte) bool {
+		return j.Allowed.List().Fingerprint(key) || cleared(key) && (len(keys) == 1 || requests.ClearedBy(key, covering(keys[0], keys[1])))
+	})
 }

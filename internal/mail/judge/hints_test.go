@@ -141,3 +141,5 @@ func TestTheKeyThatAHintNamesCanBeAllowed(t *testing.T) {
 		t.Errorf("%+v, and counted %v", f, j.Counters())
 	}
 }
+
+func (*eagerNetwork) ClearedBy([]byte, func([]string) bool) bool { return true }

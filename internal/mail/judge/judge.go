@@ -30,6 +30,7 @@ var (
 
 // Network is the node's view of the network, while one message is judged.
 type Network interface {
+	Clearings
 	Schemes() []string
 	// Observe does not wait for the disk: one sighting is not worth delaying mail for.
 	// It returns an error, or nil, for each observation.

@@ -195,3 +195,5 @@ func TestMarksAreFewAndSafeToShow(t *testing.T) {
 		t.Errorf("%q does not allow its sender: %v", marks[0].Entry, err)
 	}
 }
+
+func (*fakeNetwork) ClearedBy([]byte, func([]string) bool) bool { return true }

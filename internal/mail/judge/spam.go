@@ -38,6 +38,9 @@ func SpamPlanFor(m client.Message, familiar bool, common *stock.Stock) (p SpamPl
 		whole, own, outline, ownOutline = outline, ownOutline, nil, nil
 	}
 	p.Report, p.Own = present(whole, own), present(whole, own, outline, ownOutline)
+	if m.Bare { // It is nobody's phishing copy, so it may count with the reports that were stored under its outline.
+		p.Report = slices.Clone(p.Own)
+	}
 	switch {
 	case whole == nil:
 	case familiar:

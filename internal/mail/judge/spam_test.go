@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
@@ -61,8 +63,8 @@ func TestWhatReportsOfSpamMakeOfMail(t *testing.T) {
 func TestSightingsAndReportsOfSpamShareNoKey(t *testing.T) {
 	m := message(campaigned, "")
 	sighted, spam := listing(t, m, client.Popular).listed, denounced(t, m, client.Popular).listed
-	if len(sighted) != 4 || len(spam) != 6 {
-		t.Errorf("a sighting has %d keys, and a report %d; want it to add the subject and the links", len(sighted), len(spam))
+	if len(sighted) != 4 || len(spam) != 7 {
+		t.Errorf("a sighting has %d keys, and a report %d; want it to add the outline, the subject and the links", len(sighted), len(spam))
 	}
 	for key := range spam {
 		if sighted[key] {
@@ -120,6 +122,18 @@ func (n clearedKeys) LookUp(scheme string, key []byte) client.Verdict {
 	v := n.eagerNetwork.LookUp(scheme, key)
 	v.Cleared = slices.ContainsFunc(n.keys, func(k []byte) bool { return string(k) == string(key) })
 	return v
+}
+
+// ClearedBy takes all the keys for one request, which enough have made.
+func (n clearedKeys) ClearedBy(_ []byte, fit func([]string) bool) bool {
+	return fit(lo.Map(n.keys, func(key []byte, _ int) string { return string(key) }))
+}
+
+// alsoWide has had the first of them cleared by itself too.
+type alsoWide struct{ clearedKeys }
+
+func (n alsoWide) ClearedBy(key []byte, fit func([]string) bool) bool {
+	return n.clearedKeys.ClearedBy(key, fit) || fit([]string{string(n.keys[0])})
 }
 
 func TestClearingOneMessageLeavesItsPhishingCopySpam(t *testing.T) {
@@ -192,7 +206,7 @@ func TestAMemoryTakesNoCountFromAListingThatIsOnlyReported(t *testing.T) {
 func TestAskingForMoreNeverClearsLess(t *testing.T) {
 	m := message(campaigned, "")
 	words := m.Keys[0].Fingerprint
-	n := clearedKeys{denounced(t, m, client.Popular), [][]byte{words, fingerprint.NarrowKey(words), fingerprint.WideKey(words)}}
+	n := alsoWide{clearedKeys{denounced(t, m, client.Popular), [][]byte{words, fingerprint.NarrowKey(words)}}}
 	if f, _ := newJudge(t).Judge(n, m, time.Now()); f.Status != client.Cleared {
 		t.Errorf("got %+v", f)
 	}
@@ -207,12 +221,72 @@ func TestAFilterThatGivesOnlyAnOutlineFindsWhatWasStored(t *testing.T) {
 	}
 }
 
+func reportsOutline(t *testing.T, text string) bool {
+	m := message(text, "")
+	outline, _ := fingerprint.OutlineKeys(m)
+	return denounced(t, m, client.Popular).listed[hex.EncodeToString(outline)]
+}
+
 func TestReportsFromBeforeAndAfterTheUpgradeCountTogether(t *testing.T) {
+	if !reportsOutline(t, campaigned) {
+		t.Error("they share no key of the whole message")
+	}
+}
+
+func TestReportsOfALinkToAnothersPageCountTogetherOverTheUpgrade(t *testing.T) {
 	if knownbug.Open(t, "F27", "they share no key") {
 		return
 	}
-	m := message(campaigned, "")
-	if outline, _ := fingerprint.OutlineKeys(m); !denounced(t, m, client.Popular).listed[hex.EncodeToString(outline)] {
+	if !reportsOutline(t, campaigned+"https://forms.example/a") {
 		t.Error("they share no key of the whole message")
+	}
+}
+
+func TestReportsOfACopyWithItsOutlineDoNotMarkTheOriginal(t *testing.T) {
+	for _, clone := range []string{
+		campaigned + "020 555 0100", "Reply-To: a@thief.example\n" + campaigned, campaigned + "a@thief.example", campaigned + "thief.example",
+		campaigned + "https://garden.example/thief", campaigned + "https://thief.garden.example/",
+	} {
+		if f, _ := newJudge(t).Judge(denounced(t, message(clone, ""), client.Popular), message(campaigned, ""), time.Now()); f.Marked() {
+			t.Errorf("%q gets it %+v", clone, f)
+		}
+	}
+}
+
+// askedBy has one request of each member. Two clear a key.
+type askedBy struct {
+	*eagerNetwork
+	requests [][]string
+}
+
+func (n askedBy) ClearedBy(key []byte, fit func([]string) bool) bool {
+	return lo.CountBy(n.requests, func(keys []string) bool { return slices.Contains(keys, string(key)) && fit(keys) }) >= 2
+}
+
+func (n askedBy) LookUp(scheme string, key []byte) client.Verdict {
+	v := n.eagerNetwork.LookUp(scheme, key)
+	v.Cleared = n.ClearedBy(key, func([]string) bool { return true })
+	return v
+}
+
+func TestAClearingCoversWhatEnoughOfItsAskersMeant(t *testing.T) {
+	m := message(campaigned, "")
+	whole, _ := fingerprint.SpamKeys(m)
+	outline, _ := fingerprint.OutlineKeys(m)
+	words := m.Keys[0].Fingerprint
+	all, another := []string{string(words)}, []string{string(words), string(outline), string(fingerprint.NarrowKey(words))}
+	this := append([]string{string(whole)}, another...)
+	for i, tc := range []struct {
+		requests [][]string
+		want     string
+	}{
+		{[][]string{all, this, another}, client.Cleared},
+		{[][]string{all, all, another, another}, client.Cleared},
+		{[][]string{all, another}, client.Spam},
+		{[][]string{another, another}, client.Spam},
+	} {
+		if f, _ := newJudge(t).Judge(askedBy{denounced(t, m, client.Popular), tc.requests}, m, time.Now()); f.Status != tc.want {
+			t.Errorf("case %d: got %+v, want %s", i, f, tc.want)
+		}
 	}
 }

@@ -44,10 +44,15 @@ func Of(raw []byte, signer string) (keys [][]byte, err error) {
 		return nil, fmt.Errorf("it came with the key %s, which this copy does not have: it was changed since, or has another signer; "+
 			"give the message as it came, or that fingerprint", scored)
 	}
-	if digest := pyzor.Digest(saved.Raw); !bytes.Equal(digest, inlet.EmptyMail.Fingerprint()) {
+	return withDigest(keys, saved), nil
+}
+
+// withDigest adds Pyzor's, and drops repeats.
+func withDigest(keys [][]byte, s Saved) [][]byte {
+	if digest := pyzor.Digest(s.Raw); !bytes.Equal(digest, inlet.EmptyMail.Fingerprint()) {
 		keys = append(keys, digest)
 	}
-	return lo.UniqBy(keys, func(key []byte) string { return string(key) }), nil
+	return lo.UniqBy(keys, func(key []byte) string { return string(key) })
 }
 
 // clearing leaves out a message's single links: they never score by themselves, and spam links to the same sites.
@@ -67,7 +72,7 @@ func clearing(m client.Message) (keys [][]byte) {
 	}
 	spam := judge.SpamPlanFor(m, false, new(stock.Stock))
 	if len(m.Keys) > 0 {
-		keys = append(keys, spam.Report...)
+		keys = slices.Concat(keys, spam.Report, spam.Own) // With its outline, it covers a request that was stored under that.
 	} else {
 		keys = slices.Concat(keys, spam.Hints, spam.Weak)
 	}
@@ -94,9 +99,6 @@ func Named(r client.ClearRequest) (keys [][]byte, err error) {
 		}
 		keys = append(keys, key)
 	}
-	if len(keys) == 1 && !r.Undo && fingerprint.MayBeCopyKey(keys[0]) {
-		keys = append(keys, fingerprint.WideKey(keys[0]))
-	}
 	if len(keys) == 0 {
 		return nil, errors.New(`give a "message" or its "fingerprints"`)
 	}
@@ -115,6 +117,11 @@ func ofFile(file []byte, signer string) (keys [][]byte, err error) {
 		keys, err = Of(m.Raw, signer)
 		return err
 	})
+	// An mbox does not show whether the ">" before a "From" is its own or the sender's, and Pyzor's digest depends on that.
+	if separator, rest, _ := bytes.Cut(file, []byte("\n")); err == nil && bytes.HasPrefix(separator, []byte("From ")) {
+		escaped, _ := Open(rest) // It has been opened once.
+		keys = withDigest(keys, escaped)
+	}
 	if err == nil && len(keys) == 0 {
 		err = errors.New("this message has no keys, so it is never marked")
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
+	"tallyfold.org/tallyfold/internal/mail/pyzor"
 )
 
 const (
@@ -89,6 +90,33 @@ func TestOnlyACopyThatIsIntactIsClearedNarrowly(t *testing.T) {
 		keys, err := Of([]byte(header+news+link), "")
 		if err != nil || strings.Contains(fmt.Sprintf("%x", keys), fmt.Sprintf("%x", fingerprint.NarrowKey(keys[0]))) != narrow {
 			t.Errorf("with %s: %x, %v", link, keys, err)
+		}
+	}
+}
+
+func TestAWrappingThatWasSentComesOffOnlyByTheMiltersWord(t *testing.T) {
+	const sent = "Received: from a.example (unknown [192.0.2.7])\n\tby mx (Postfix) with ESMTPS id A1\n"
+	for header, off := range map[string]bool{
+		sent:                                false,
+		"X-Tallyfold: unavailable\n" + sent: false,
+		sent + "X-Spam-Tallyfold: popular; fingerprint=" + copyKey("") + "\n":                                           false,
+		"X-Tallyfold: popular; fingerprint=" + copyKey("") + "\n" + sent:                                                true,
+		"Received: from mx by mx with LMTP id 1\nReceived: from localhost by mx\n\twith SpamAssassin (version 4.0.1)\n": true,
+	} {
+		if s, err := Open([]byte(header + wrapped(news, "a"))); (err == nil) != off || (s.From != "") != off {
+			t.Errorf("under %s it is from %q (%v)", header, s.From, err)
+		}
+	}
+}
+
+func TestAFileNamesItsOutlineAndBothDigestsThatAnMboxAllows(t *testing.T) {
+	const quoting = news + ">From what I hear it will be dry.\n"
+	m, _ := Describe([]byte(quoting+"https://a.example/b"), "")
+	outline, _ := fingerprint.OutlineKeys(m)
+	keys, err := ofFile([]byte("From a@b.example Mon Jan  4 21:00:00 2027\n"+quoting+"https://a.example/b"), "")
+	for i, want := range [][]byte{outline, pyzor.Digest([]byte(quoting)), pyzor.Digest([]byte(strings.Replace(quoting, ">", "", 1)))} {
+		if !strings.Contains(fmt.Sprintf("%x", keys), fmt.Sprintf("%x", want)) {
+			t.Errorf("key %d is missing (%v)", i, err)
 		}
 	}
 }

@@ -39,6 +39,9 @@ func Open(raw []byte) (Saved, error) {
 		}
 		inner := Saved{Raw: raw, Envelope: mailbox.Describe(raw)}
 		var unsure error
+		if s.BySMTP && !inner.has(s.Milters.Fingerprint) { // SpamAssassin's own has not been sent, and a sender can forge its header.
+			unsure = errUnsureWrapping
+		}
 		for _, v := range s.Verdicts {
 			switch outside, inside := s.has(v.Fingerprint), inner.has(v.Fingerprint); {
 			case outside && !inside || v.Status == client.Uncounted:

@@ -34,7 +34,13 @@ type Envelope struct {
 	// HasSignature says that it has one of DKIM, valid or not.
 	HasSignature bool
 	Verdicts     []Verdict
+	// Milters is the one of them that every relay keeps a sender from forging.
+	Milters Verdict
+	// BySMTP says that it has been sent, and was not made where it is stored.
+	BySMTP bool
 }
+
+var withSMTP = regexp.MustCompile(`(?i)\swith\s+\w*smtp`)
 
 // Describe reads a message's header, as far as it is well formed.
 func Describe(raw []byte) Envelope {
@@ -47,6 +53,8 @@ func Describe(raw []byte) Envelope {
 
 		HasSignature: h.Has("DKIM-Signature"),
 		Verdicts:     verdicts(h),
+		Milters:      ReadVerdict(h.Get("X-Tallyfold")),
+		BySMTP:       slices.ContainsFunc(h.Values("Received"), withSMTP.MatchString),
 	}
 	domain := e.From[strings.LastIndexByte(e.From, '@')+1:]
 	// A reader may be shown another From than the one that was checked.

@@ -72,6 +72,7 @@ func eachTextOf(header textproto.Header, body io.Reader, depth int, take func(st
 		for part, err := parts.NextPart(); err == nil; part, err = parts.NextPart() {
 			eachTextOf(part.Header, part, depth-1, take)
 		}
+	case kind == "message/delivery-status": // Python takes each of its blocks for a header with no body.
 	case strings.HasPrefix(kind, "message/"):
 		eachText(readable(body), depth-1, take)
 	case kind == "text/html":

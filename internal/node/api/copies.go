@@ -40,7 +40,7 @@ func (s *server) copies(r *http.Request) (any, error) {
 		return nil, refuse(http.StatusInsufficientStorage, "%v", err)
 	}
 	for i, c := range page.Copies {
-		page.Copies[i].Exempt = s.local.Mail.Exempt(c, s.local.Clearings.Cleared)
+		page.Copies[i].Exempt = s.local.Mail.Exempt(c, s.local.Clearings.Cleared, s.local.Clearings)
 	}
 	page.Standing = s.standing()
 	return page, nil

@@ -218,6 +218,10 @@ func (v *mailView) LookUp(scheme string, fingerprint []byte) client.Verdict {
 	return v.server.recall(v.server.withClearing(v.at.Verdict(item), item), item)
 }
 
+func (v *mailView) ClearedBy(key []byte, fit func(keys []string) bool) bool {
+	return v.server.local.Clearings.ClearedBy(key, fit)
+}
+
 func (v *mailView) Keep(scheme string, fingerprint []byte) {
 	v.server.local.Past.Keep(checkedItem(scheme, fingerprint))
 }
