@@ -152,7 +152,7 @@ func TestNoWantedMailIsMarkedThroughPostfix(t *testing.T) {
 	t.Parallel()
 	n, signer := start(t, "stamp"), newOpendkim(t, "wanted.example")
 	all := []wanted{realBounces(n, func(i int) string { return ownWords[i] })}
-	for _, w := range slices.Concat(readWanted(t, "letters"), readWanted(t, "programs")) {
+	for _, w := range slices.Concat(readWanted(t, "letters"), readWanted(t, "programs"), readWanted(t, "notices")) {
 		all = append(all, w, w.signedBy(signer))
 	}
 	for _, w := range slices.Concat(readWanted(t, "newsletters"), readWanted(t, "missed")) {

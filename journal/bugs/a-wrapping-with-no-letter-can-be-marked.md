@@ -8,3 +8,5 @@ With none of those, a footer has the form of any spam, and a link between two pa
 Hashing the subject in would part them, but would lose every campaign that varies its subject, and would let a reported key give a subject away.
 
 It takes unsigned mail with the same wrapping at four relays within ten minutes. `TestAWrappingWithNoLetterInItIsSpared` is expected to fail.
+
+**Narrowed.** Under 60 words, a link and a footer's cue anywhere now spare a message (`TestALinkBetweenAnyBannerAndAFooterIsSpared`), which costs no spam of the corpus. Without the link the rule also spared short spam with a signature, and was dropped.

@@ -26,6 +26,15 @@ var (
 	pathCues  = cuesOf(`token auth login signin passw reset forgot recover confirm verif activat invit track/ tracking`)
 	leaveCues = cuesOf(`unsub optout opt-out`)
 
+	// affairCues are in a brief notice about a matter that its reader already has with its sender.
+	affairCues = cuesOf(`received_your your_appl your_request your_enquiry your_inquiry your_donation your_appointment your_prescription
+		your_membership your_subscription your_child your_loan your_visit your_result reminder is_due _overdue is_ready are_ready
+		been_changed been_updated was_changed were_updated been_cancel been_moved been_approved rescheduled _failed if_you_did_not this_was_not_you
+		ihre_anfrage ihre_bewerbung ihr_termin erinnerung wurde_geändert abholbereit fällig
+		votre_demande votre_candidature rendez-vous _rappel est_prêt été_modifié
+		su_solicitud tu_solicitud su_cita tu_cita recordatorio está_list tua_richiesta sua_richiesta appuntamento promemoria
+		sua_solicitação lembrete uw_aanvraag afspraak herinnering przypomnienie напомина ваша_заявка 受け付け 予約 预约 已收到 접수`)
+
 	// automaticCues are in the subjects of bounces and automatic replies.
 	automaticCues = cuesOf(`auto: autoreply auto-reply auto_reply automatic_reply automated_re auto-respon autorespon
 		out_of_office out_of_the_office away_from_my undeliver not_delivered absence moderator

@@ -45,8 +45,19 @@ func (b *body) spared(written string, personal bool) string {
 		return "its words may be only what goes with a link, a picture, a file or a quotation"
 	case personal:
 		return "it may be one person's code, receipt or link"
+	case b.isBrief() && hasCue(written, noticeCues) && slices.ContainsFunc(b.pages, func(p *page) bool { return p.text.showsSoon }):
+		return "it may be only a link or a picture, between a banner and a footer"
+	case b.isBrief() && (hasCue(folded(subject(b.header))+" "+written, affairCues) || slices.ContainsFunc(groupedCode.FindAllString(written, -1), hasDigit)):
+		return "it may be a notice for one person"
 	}
 	return ""
+}
+
+// groupedCode is as in "phrase: kq7m-x2pd".
+var groupedCode = regexp.MustCompile(`: [a-z\d]{3,6}(-[a-z\d]{3,6})+\b`)
+
+func (b *body) isBrief() bool {
+	return !slices.ContainsFunc(b.pages, func(p *page) bool { return len(p.text.words) >= briefWords })
 }
 
 func opening(written string, length int) string { return written[:min(len(written), length)] }

@@ -92,16 +92,18 @@ func TestOrdinarySpamIsNotSpared(t *testing.T) {
 	}
 }
 
-// These have the form of a spam with a link in its middle, and of any spam, and no cue. No key may depend on a link.
-func TestAWrappingWithNoLetterInItIsSpared(t *testing.T) {
-	if knownbug.Open(t, "M120", `it can be marked`) {
-		return
+const motto = "\r\n\r\nOur school is proud of its pupils, and has served this town for a century.\r\n"
+
+func TestALinkBetweenAnyBannerAndAFooterIsSpared(t *testing.T) {
+	if canBeMarked(motto + "https://video.example/watch?v=a" + footer) {
+		t.Error("it can be marked")
 	}
-	const motto = "\r\n\r\nOur school is proud of its pupils, and has served this town for a century.\r\n"
-	for _, message := range []string{motto + "https://video.example/watch?v=a" + footer, "Subject: Call me" + motto} {
-		if canBeMarked(message) {
-			t.Errorf("%q: it can be marked", message)
-		}
+}
+
+// This has the form of any spam, and no cue.
+func TestAWrappingWithNoLetterInItIsSpared(t *testing.T) {
+	if !knownbug.Open(t, "M120", `it can be marked`) && canBeMarked("Subject: Call me"+motto) {
+		t.Error("it can be marked")
 	}
 }
 
