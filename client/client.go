@@ -94,6 +94,9 @@ const MaxBatch = 10_000
 
 // AllLookups is Lookups for any number. The result has the epoch of the last batch, and is stale if any batch was.
 func (c *Client) AllLookups(ctx context.Context, fingerprints []string, scheme string) (all Results, err error) {
+	if len(fingerprints) == 0 {
+		return c.Lookups(ctx, []string{}, scheme)
+	}
 	for batch := range slices.Chunk(fingerprints, MaxBatch) {
 		found, err := c.Lookups(ctx, batch, scheme)
 		if err != nil {

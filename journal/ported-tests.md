@@ -135,6 +135,8 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `e2e/upgrade`: the golden folders | what was stored opens | Both releases. Log 4 is held to the bytes of log 3, and an unpacked mark passes for the original | read: yes, and stricter |
 | five planted bugs in `hardships.toml`; `fingerprint.TestVectors`; `verify`'s valid receipt | as named | They follow the code. The vectors are the same, and the receipt has its pledge | read: yes. The planted bugs were not run |
 | a case of `mark.TestWhatTheMarkNotices` | an empty log beside a mark is of unknown age | It is now a wipe | read: yes, and stricter |
+| `pyzor.TestAnswers`, `dnslist.TestAMissWhoseSightingFindsNoRoomIsRefused` | a hit is given though its sighting finds no room | That is U33, so it is refused. `TestARepeatOfWhatIsOnDiskNeedsNoRoomInItsEpoch` keeps a running campaign scored in a flood | not yet |
+| `judge`: `TestAskingForMoreNeverClearsLess`, `TestSightingsAndReportsOfSpamShareNoKey`; a case of `clearing.TestRevising` | as named | The key for a wide clearing is gone, and a request of one key stands for it. A bare message's report has seven keys | not yet |
 | every other test that has changed since 32c8f12 | as named | They gain cases, or follow new names and signatures | read: yes. None that passed has been marked as a known bug, and no mark has been widened |
 | about 50 ambushes, and tests of `core/feed`, `core/peer` and `follower` | that a jury lists in time, or nothing is listed; or a listing as the set-up of a fault | [The lease](the-lease.md) shows a listing later. They now look at what is certified (`List.Certified`), with the same limits and timing | |
 | `TestAWipedPeerThatLiarsVouchForDeniesNoListedItem`, `TestExpelledMembersClaimsListNothing`, `TestADisputeThatIsNeverSettledStopsNoListing`, `TestPeersWithOldDisksDenyNothingThatAnAbsentStrangerHas`, `outside.goesOnWithout`, the lookups of both growth tests, and the times in `sim.surge` | `popular` by some time | They allow for the lease | |

@@ -12,6 +12,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/lab/cluster"
+	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -166,8 +167,11 @@ func TestAKnownSenderIsNeverMarked(t *testing.T) {
 }
 
 func TestAListingIsRememberedAcrossACrash(t *testing.T) {
+	withEitherWindow(t, 10, testMemoryAcrossACrash)
+}
+
+func testMemoryAcrossACrash(t *testing.T, short trace.Header) {
 	t.Parallel()
-	short := lapsing(10)
 	n := startWith(t, cluster.Options{Header: short})
 	r := n.relay(6, relayOptions{flags: []string{"--claim-action", "reject"}})
 	key := keysOf(t, personalised(6), "")[0]
@@ -180,9 +184,14 @@ func TestAListingIsRememberedAcrossACrash(t *testing.T) {
 	n.awaitStatus(6, "claim", key, client.NotPopular)
 	must(t, n.Kill(6))
 	must(t, n.Restart(6))
+	if short.Window > 0 { // A copy may have it listed again, so none is sent before the node can tell.
+		awaitOutput(t, "but remembered: it was listed", "", "tallyfold", "check", "--dir", n.nodeDir(6), key)
+	}
 	r.await("reader", personalised(6), "delivered [remembered; score=2; scheme=claim; age_s=")
 	r.await("reader", junk, "delivered [spam; score=4; scheme=claim; age_s=")
-	awaitOutput(t, "but remembered: it was listed", "", "tallyfold", "check", "--dir", n.nodeDir(6), key)
+	if short.Window == 0 {
+		awaitOutput(t, "but remembered: it was listed", "", "tallyfold", "check", "--dir", n.nodeDir(6), key)
+	}
 }
 
 func TestTheMilterOnAUnixSocketOutlivesSIGHUPAndACrash(t *testing.T) {

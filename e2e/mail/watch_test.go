@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/watch"
 )
 
@@ -94,9 +95,13 @@ func TestASiteWithFourHostsCountsOnceAndIsToldOfEachCopy(t *testing.T) {
 }
 
 func TestWatchTellsOfAListingThatCameAndWentWhileItsNodeWasDown(t *testing.T) {
+	withEitherWindow(t, 8, testWatchOfALapsedListing)
+}
+
+func testWatchOfALapsedListing(t *testing.T, h trace.Header) {
 	t.Parallel()
 	const own = peers - 1
-	n, spam, port := startWithPortsAnd(t, lapsing(8)), personalised(own), freeAddress(t)
+	n, spam, port := startWithPortsAnd(t, h), personalised(own), freeAddress(t)
 	r, key, other := n.relay(own, byTheGuide(t, "--scan", port)), keysOf(t, spam, "")[0], strings.Repeat("ab", 20)
 	want := "listed remembered, " + r.deliver("postfix", spam) + ",  Q7 <rspamd@sender.example>"
 	awaitOutput(t, "Action:", "Message-ID: <rspamd@sender.example>\n"+spam, "rspamc", "--connect", rspamdBefore(t, port, rspamdKeysSite), "--timeout", "60", "--header", "Queue-Id=Q7")

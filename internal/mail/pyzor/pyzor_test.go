@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/mail/inlet"
 	"tallyfold.org/tallyfold/internal/mail/inlet/inlettest"
 )
@@ -115,4 +116,20 @@ func FuzzAnswer(f *testing.F) {
 			t.Errorf("answered its own answer with %q", echo)
 		}
 	})
+}
+
+func TestWhatIsReportedGivesNoShortCodeAway(t *testing.T) {
+	if knownbug.Open(t, "U130", `the code is 4829`) {
+		return
+	}
+	withCode := func(code int) string {
+		return fmt.Sprintf("%x", Digest(fmt.Appendf(nil, "\nYour code is %04d.\n", code)))
+	}
+	d := newInlet()
+	answer(d, []byte(ask("check", withCode(4829))))
+	for guess := range 10_000 {
+		if slices.Contains(d.Sighted, "claim:"+withCode(guess)) {
+			t.Errorf("any member can find that the code is %d", guess)
+		}
+	}
 }
