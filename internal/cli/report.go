@@ -92,8 +92,11 @@ func reportAll(cmd *cobra.Command, files []string, report spamReporter) error {
 	unread := eachMessage(cmd.InOrStdin(), files, func(m mailbox.Message) error {
 		before, done := last, make(chan error, 1)
 		last = done
-		sending.Go(func() error {
-			line, err := report(cmd.Context(), bytes.NewReader(m.Raw))
+		sending.Go(func() (err error) {
+			line := "deleted" // It may have been moved back to the inbox.
+			if !m.Deleted() {
+				line, err = report(cmd.Context(), bytes.NewReader(m.Raw))
+			}
 			if err = cmp.Or(<-before, notTaken(m, err)); err == nil {
 				_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: %s\n", m.Name, line)
 			}

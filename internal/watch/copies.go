@@ -49,8 +49,10 @@ func (w *Watcher) complete(ctx context.Context, events []Event, epoch uint64) er
 
 func (e *Event) concerns(c client.Copy) bool {
 	if e.Kind != Listed {
-		whole := c.Exempt && slices.Contains(c.Keys, e.Fingerprint) // The clearing lifts a score by any other key too.
-		return e.Kind == Cleared && (c.ScoredBy == e.Fingerprint || c.ScoredBy != "" && whole)
+		if slices.Contains(c.Keys, e.Fingerprint) { // If the clearing covers it, that lifts a score by any key.
+			return e.Kind == Cleared && c.ScoredBy != "" && c.Exempt
+		}
+		return e.Kind == Cleared && c.ScoredBy == e.Fingerprint
 	}
 	weakly := c.Status == client.Reported || c.Status == client.Related
 	alreadySaid := c.ScoredBy == e.Fingerprint && (!weakly || e.Status == client.Reported)

@@ -90,3 +90,12 @@ func TestEachListingIsToldOnceAndOnlyOnACurrentNodesWord(t *testing.T) {
 		t.Errorf("a refusal gives %v", err)
 	}
 }
+
+func TestAClearingNamesNoCopyThatItLeavesOut(t *testing.T) {
+	e := Event{Kind: Cleared, Fingerprint: "aa"}
+	for _, covered := range []bool{true, false} {
+		if e.concerns(client.Copy{Keys: []string{"aa", "bb"}, ScoredBy: "aa", Exempt: covered}) != covered {
+			t.Errorf("want %v", covered)
+		}
+	}
+}

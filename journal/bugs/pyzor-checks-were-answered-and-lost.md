@@ -1,4 +1,4 @@
-# Pyzor checks were answered, and then lost (U33, E30)
+# Pyzor checks were answered, and then lost (U33, E30, F48)
 
 **Found by** a model that read the journal for faults that the known issues lacked, and tried them (U33), and a model that tested the mail connectors, and had not written them.
 

@@ -1,4 +1,4 @@
-# The milter dropped mail that got no answer (C6, E13)
+# The milter dropped mail that got no answer (C6, E13, F50, F51)
 
 **Found by** a model that tested the API and gateways (C6), and a model that tested the mail connectors, and had not written them.
 
@@ -11,3 +11,7 @@
 **Test.** `TestMailThatGotNoAnswerOutlastsARestartOfTheMilter`, `TestMailIsCountedThoughTheMilterIsKilledWhileItsNodeIsAway`, `TestMailThatGotNoAnswerIsSentAgainOrLoggedAsGivenUp`. `TestSlownessIsBounded` now waits, after its checks, for its kept message to expire.
 
 **Cost.** A stop can take 5 s more. While the node is away, a message waits up to 1 s for the disk, which then has its addresses. A node still takes no claim that is over an epoch old, so a longer outage loses its earlier mail, which is logged.
+
+A later tester found that what a full disk refused was dropped too (F51). It is now kept (`TestMailThatAFullDiskRefusedIsSentAgain`).
+
+**Expected to fail,** for the longer outage (F50): `TestMailIsCountedThoughItsNodeIsAwayForEpochs`.

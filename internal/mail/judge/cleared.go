@@ -10,12 +10,6 @@ import (
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 )
 
-// Clearings are the requests to clear that a node has.
-type Clearings interface {
-	// ClearedBy says whether a key that is cleared would be so by those requests alone whose keys fit.
-	ClearedBy(key []byte, fit func(keys []string) bool) bool
-}
-
 // covering fits the requests for all mail with some words, and those for the one message that has this whole.
 func covering(copyKey, whole []byte) func(keys []string) bool {
 	narrow := string(fingerprint.NarrowKey(copyKey))
@@ -24,9 +18,9 @@ func covering(copyKey, whole []byte) func(keys []string) bool {
 	}
 }
 
-// find returns what the network says of a message. Any of its own keys clears it. But if it is listed as spam
+// clearing looks for one of any of a message's own keys. But if it is listed as spam
 // by itself, requests for one other message with its words do not count.
-func find(n Network, plan Plan, spam SpamPlan, named bool) client.Finding {
+func clearing(n Network, plan Plan, spam SpamPlan) (f client.Finding, cleared bool) {
 	// Not the key of a message that it returns, or spam would enclose a cleared one.
 	for _, key := range append(present(plan.own), spam.Own...) {
 		v := n.LookUp(n.Schemes()[0], key)
@@ -34,8 +28,16 @@ func find(n Network, plan Plan, spam SpamPlan, named bool) client.Finding {
 			continue
 		}
 		if own := gravestOf(n, spam.Marks); !isFirm(own) && own.Status != client.Stale || n.ClearedBy(key, covering(plan.own, spam.Marks[0])) {
-			return client.Finding{Status: client.Cleared, Fingerprint: v.Fingerprint}
+			return client.Finding{Status: client.Cleared, Fingerprint: v.Fingerprint}, true
 		}
+	}
+	return f, false
+}
+
+// find returns what the network says of a message.
+func find(n Network, plan Plan, spam SpamPlan, named bool) client.Finding {
+	if f, cleared := clearing(n, plan, spam); cleared {
+		return f
 	}
 	f := spam.outweigh(n, plan.lookUp(n, named))
 	if f.Score > 0 && f.Status != client.Spam && len(spam.Marks) > 0 {

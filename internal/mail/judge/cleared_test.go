@@ -49,8 +49,8 @@ func TestACopyIsExemptOnceItsMessageIsClearedOrAllowed(t *testing.T) {
 	j, c := newJudge(t), client.Copy{Keys: []string{words, whole}}
 	exempt := func(cleared string) bool {
 		all, _ := hex.DecodeString(cleared)
-		request := clearedKeys{keys: slices.Collect(slices.Chunk(all, fingerprint.Size))}
-		return j.Exempt(c, func(key []byte) bool { return strings.Contains(cleared, hex.EncodeToString(key)) }, request)
+		spam := &eagerNetwork{status: client.Popular, listed: map[string]bool{whole: true}}
+		return j.Exempt(clearedKeys{spam, slices.Collect(slices.Chunk(all, fingerprint.Size))}, c)
 	}
 	for cleared, want := range map[string]bool{"": false, words: true, whole: true, words + hex.EncodeToString(fingerprint.NarrowKey(raw)): false} {
 		if exempt(cleared) != want {
@@ -59,5 +59,8 @@ func TestACopyIsExemptOnceItsMessageIsClearedOrAllowed(t *testing.T) {
 	}
 	if err := j.Allowed.Add("fingerprint " + words); err != nil || !exempt("") {
 		t.Errorf("it is allowed, and not exempt (%v)", err)
+	}
+	if c = (client.Copy{Keys: []string{whole}, ScoredBy: words}); !exempt("") {
+		t.Error("the key of its hint is allowed, and it is not exempt")
 	}
 }

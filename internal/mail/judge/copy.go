@@ -33,12 +33,15 @@ func asDelivered(m client.Message, f client.Finding) client.Finding {
 
 // Exempt says of a copy what [find] and the allow list's fingerprints would now say of its message.
 // Its first key is its copy key, and the next that of its whole.
-func (j *Judge) Exempt(c client.Copy, cleared func(key []byte) bool, requests Clearings) bool {
+func (j *Judge) Exempt(n Network, c client.Copy) bool {
 	keys := make([][]byte, len(c.Keys))
 	for i, text := range c.Keys {
 		keys[i], _ = hex.DecodeString(text) // copyOf wrote it.
 	}
-	return slices.ContainsFunc(keys, func(key []byte) bool {
-		return j.Allowed.List().Fingerprint(key) || cleared(key) && (len(keys) == 1 || requests.ClearedBy(key, covering(keys[0], keys[1])))
-	})
+	hint, _ := hex.DecodeString(c.ScoredBy)
+	if allowed := slices.ContainsFunc(append(keys, hint), j.Allowed.List().Fingerprint); allowed || len(keys) == 0 {
+		return allowed
+	}
+	_, cleared := clearing(n, Plan{own: keys[0]}, SpamPlan{Own: keys[1:], Marks: keys[1:min(2, len(keys))]})
+	return cleared
 }

@@ -30,7 +30,6 @@ var (
 
 // Network is the node's view of the network, while one message is judged.
 type Network interface {
-	Clearings
 	Schemes() []string
 	// Observe does not wait for the disk: one sighting is not worth delaying mail for.
 	// It returns an error, or nil, for each observation.
@@ -38,6 +37,8 @@ type Network interface {
 	// Read calls read until its lookups are all of one moment.
 	Read(read func())
 	LookUp(scheme string, fingerprint []byte) client.Verdict
+	// ClearedBy says whether a key that is cleared would be so by those requests alone whose keys fit.
+	ClearedBy(key []byte, fit func(keys []string) bool) bool
 	// Keep asks that a remembered listing be among the last to be forgotten.
 	Keep(scheme string, fingerprint []byte)
 }

@@ -36,7 +36,7 @@ func Of(raw []byte, signer string) (keys [][]byte, err error) {
 			return nil, errors.New("it has too few words of its own, and scores by the message that it returns; clear that, if it is wanted")
 		}
 		keys, changed = append(keys, clearing(m)...), changed && !couldName(m, scored)
-		if !m.Aligned && isIntact(m, saved.Verdict()) {
+		if !m.Aligned && isIntact(m, saved) {
 			keys = append(keys, fingerprint.NarrowKey(m.Keys[0].Fingerprint))
 		}
 	}
@@ -79,10 +79,12 @@ func clearing(m client.Message) (keys [][]byte) {
 	return keys
 }
 
-// isIntact says whether a copy has the links and files that were scored, if it was scored. A filter may have rewritten them since.
-func isIntact(m client.Message, v mailbox.Verdict) bool {
+// isIntact says whether a copy has the links and files that it came with, as far as its header shows. A filter may have rewritten them since.
+func isIntact(m client.Message, s Saved) bool {
 	whole, _ := fingerprint.SpamKeys(m)
-	return whole != nil && strings.HasPrefix(hex.EncodeToString(whole), cmp.Or(v.Whole, v.Fingerprint))
+	scored := cmp.Or(s.Verdict().Whole, s.Verdict().Fingerprint)
+	delivered := s.BySMTP || len(s.Verdicts) > 0
+	return whole != nil && (scored != "" || !delivered) && strings.HasPrefix(hex.EncodeToString(whole), scored)
 }
 
 // Named returns the keys that a request names: those of its message, and then its fingerprints.

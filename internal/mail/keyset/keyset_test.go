@@ -120,3 +120,12 @@ func TestAFileNamesItsOutlineAndBothDigestsThatAnMboxAllows(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyThatCameInAnOutageIsClearedWidely(t *testing.T) {
+	for _, header := range []string{"X-Tallyfold: unavailable\n", "Received: from a.example by mx with ESMTP\n"} {
+		keys, err := Of([]byte(header+news), "")
+		if err != nil || strings.Contains(fmt.Sprintf("%x", keys), fmt.Sprintf("%x", fingerprint.NarrowKey(keys[0]))) {
+			t.Errorf("under %s it is not (%v)", header, err)
+		}
+	}
+}

@@ -38,9 +38,21 @@ type Envelope struct {
 	Milters Verdict
 	// BySMTP says that it has been sent, and was not made where it is stored.
 	BySMTP bool
+	// Submitted says that one of the relay's own users has sent it, and no other site passed it on.
+	Submitted bool
 }
 
-var withSMTP = regexp.MustCompile(`(?i)\swith\s+\w*smtp`)
+var (
+	withSMTP   = regexp.MustCompile(`(?i)\swith\s+\w*smtp`)
+	byUser     = regexp.MustCompile(`(?i)\swith\s+(\w*smtps?a|local)\b|\(Postfix, from userid`)
+	byLoopback = regexp.MustCompile(`^from\s+\S+\s+\((\S+\s+)?\[(127\.|IPv6:::1\])`)
+)
+
+func isSubmitted(received []string) bool {
+	return slices.ContainsFunc(received, byUser.MatchString) && !slices.ContainsFunc(received, func(hop string) bool {
+		return withSMTP.MatchString(hop) && !byUser.MatchString(hop) && !byLoopback.MatchString(hop)
+	})
+}
 
 // Describe reads a message's header, as far as it is well formed.
 func Describe(raw []byte) Envelope {
@@ -55,6 +67,7 @@ func Describe(raw []byte) Envelope {
 		Verdicts:     verdicts(h),
 		Milters:      ReadVerdict(h.Get("X-Tallyfold")),
 		BySMTP:       slices.ContainsFunc(h.Values("Received"), withSMTP.MatchString),
+		Submitted:    isSubmitted(h.Values("Received")),
 	}
 	domain := e.From[strings.LastIndexByte(e.From, '@')+1:]
 	// A reader may be shown another From than the one that was checked.

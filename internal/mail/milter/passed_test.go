@@ -36,6 +36,7 @@ func TestOnlyAMessageThatHasPassedKeepsItsHeader(t *testing.T) {
 		"back from a filter":     {"127.0.0.1", "B2", ours + queued + empty, "remove 1\n" + kept},
 		"back by sendmail":       {"sendmail", "B2", queued + empty, kept},
 		"copied by a stranger":   {"192.0.2.7", "B2", ours + queued + empty, "remove 1\n" + judged},
+		"from an unnamed backup": {"192.168.7.7", "B2", queued + plain, kept},
 		"by one on the LAN":      {"192.168.7.7", "B2", queued + empty, judged},
 		"altered":                {"192.0.2.7", "A1", "X-Tallyfold: known\r\n" + empty, "remove 1\n" + judged},
 		"never queued here":      {"127.0.0.1", "B2", ours + empty, "remove 1\n" + judged},
@@ -56,8 +57,10 @@ func TestAnotherAuthorShedsNoMarkAndBorrowsNoFavour(t *testing.T) {
 		address := serve(t, configFor(finding(status, "claim")))
 		arrival{client: "192.0.2.7", queueID: "A1", message: plain}.at(t, address)
 		rewritten := received("mx (Postfix) with ESMTP id A1") + "From: eve@a.example\r\n\r\n"
-		if got := (arrival{client: "127.0.0.1", queueID: "B2", message: rewritten}).at(t, address); strings.Contains(got, status) != kept {
-			t.Errorf("%s: did %q", status, got)
+		for _, from := range []string{"127.0.0.1", "sendmail"} {
+			if got := (arrival{client: from, queueID: "B2", message: rewritten}).at(t, address); strings.Contains(got, status) != kept {
+				t.Errorf("%s, from %s: did %q", status, from, got)
+			}
 		}
 	}
 }
@@ -120,6 +123,21 @@ func TestAQueueIdThatIsUsedAgainBringsNoMark(t *testing.T) {
 		back := arrival{daemon: "ACCEPTED", client: "127.0.0.1", queueID: "B2", message: "Received: by mx (Postfix) id A1\r\n" + own}
 		if got := back.at(t, address); got != "accept" {
 			t.Errorf("did %q", got)
+		}
+	}
+}
+
+func TestAClientThatMayBeAStrangerPassesOnOnlyTheVerySameMessage(t *testing.T) {
+	for _, from := range []string{"192.168.7.7", "127.0.0.1"} {
+		for more, judged := range map[string]bool{"": false, "And another thing.\r\n": true} {
+			node := finding(client.Allowed, "claim")
+			address := serve(t, configFor(node))
+			arrival{client: "192.0.2.7", queueID: "A1", message: plain}.at(t, address)
+			node.last.Store(nil)
+			arrival{daemon: "INBOUND", client: from, queueID: "B2", message: received("mx (Postfix) with ESMTP id A1") + plain + more}.at(t, address)
+			if (node.last.Load() != nil) != judged {
+				t.Errorf("from %s, with %q added, want judged to be %v", from, more, judged)
+			}
 		}
 	}
 }

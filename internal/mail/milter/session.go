@@ -182,6 +182,7 @@ func (s *session) describeArrival(m protocol.Modifier) {
 	a := &s.arrival
 	a.Server, a.QueueID, a.Way = m.Get(protocol.MacroMTAFQDN), m.Get(protocol.MacroQueueId), ways[m.Get(protocol.MacroDaemonName)]
 	a.Host, a.Client, a.Author = s.host, s.client, s.author
+	a.Body, a.Recipients = s.message.Hashes()
 	if s.local {
 		a.Way = site.Sendmail
 	}

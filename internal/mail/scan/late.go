@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"log/slog"
 	"net/http"
@@ -74,7 +75,7 @@ func (s *Scanner) reportLate(log *slog.Logger, m client.Message, at time.Time, d
 	}
 }
 
-// tryLate says again if the node did not answer, or was over its rate.
+// tryLate says again if the node did not answer, or put it off.
 func (s *Scanner) tryLate(ctx context.Context, m client.Message, at time.Time) (again bool, err error) {
 	node, err := s.describeNode(ctx)
 	if err != nil {
@@ -85,7 +86,7 @@ func (s *Scanner) tryLate(ctx context.Context, m client.Message, at time.Time) (
 	}
 	judgement, err := s.judge(ctx, m, node, at)
 	refusal, answered := errors.AsType[*client.Error](err)
-	switch again = overloaded(judgement, err); {
+	switch again = putOff(judgement, err); {
 	case answered && strings.Contains(refusal.Message, client.TakenWithoutEpoch):
 		return false, nil
 	case judgement.Unreported != "":
@@ -98,6 +99,11 @@ func (s *Scanner) tryLate(ctx context.Context, m client.Message, at time.Time) (
 func unavailable(err error) bool {
 	refusal, answered := errors.AsType[*client.Error](err)
 	return answered && refusal.Code == http.StatusServiceUnavailable
+}
+
+// putOff says whether a key was refused that the node may take later.
+func putOff(judgement client.Judgement, err error) bool {
+	return overloaded(judgement, err) || strings.Contains(fmt.Sprint(judgement.Unreported, err), peer.ErrDisk.Error())
 }
 
 // overloaded says whether a key was refused for the node's rate. One with no epoch says so only in words.

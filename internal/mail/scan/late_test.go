@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/core/peer"
 )
 
 // absentNode loses every message until it is back.
@@ -60,5 +61,26 @@ func TestMailThatGotNoAnswerOutlastsARestartOfTheMilter(t *testing.T) {
 			}
 		}
 		time.Sleep(latePatience)
+	})
+}
+
+// fullNode has no room on its disk until it is back.
+type fullNode struct{ absentNode }
+
+func (n *fullNode) Judge(context.Context, client.Message) (client.Judgement, error) {
+	if time.Now().Before(n.backAt) {
+		return client.Judgement{Unreported: peer.ErrDisk.Error()}, nil
+	}
+	n.late.Add(1)
+	return client.Judgement{}, nil
+}
+
+func TestMailThatAFullDiskRefusedIsSentAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &fullNode{absentNode{backAt: time.Now().Add(time.Minute)}}
+		New(configFor(node)).ask(quiet, client.Message{}, time.Now())
+		if time.Sleep(latePatience); node.late.Load() != 1 {
+			t.Errorf("it was taken %d times", node.late.Load())
+		}
 	})
 }

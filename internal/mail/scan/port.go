@@ -92,6 +92,7 @@ func (s *Scanner) scanAndLog(log *slog.Logger, in *Incoming) string {
 func (s *Scanner) scanOnce(log *slog.Logger, in *Incoming) string {
 	h := readHeader(in.raw)
 	a := site.Arrival{Server: in.server, QueueID: in.queueID, Way: site.Inbound, Client: in.client, Author: h.Get("From")}
+	a.Body, a.Recipients = in.Hashes()
 	if result := h.only(HeaderName); len(result) <= maxResultBytes && resultForm.MatchString(result) {
 		a.Result = result
 	}

@@ -22,6 +22,7 @@ func (*trustingNode) ReportSpam(_ context.Context, r client.SpamReport) (client.
 
 func TestMailThatCameAsKnownOrAllowedIsNotReported(t *testing.T) {
 	const allowed, known = "X-Tallyfold: allowed; reason=client\r\n", "X-Tallyfold: known; signer=mail.watches.example\r\n"
+	const submitted = "Received: from [192.0.2.9] by mx with esmtpsa id 1\r\n"
 	broken := strings.Replace(signedBy("watches.example", "Bcc: a@b.example\r\n"+plain), "Bcc: a@b.example\r\n", "", 1)
 	for name, tc := range map[string]struct {
 		message  string
@@ -32,6 +33,8 @@ func TestMailThatCameAsKnownOrAllowedIsNotReported(t *testing.T) {
 		"without a field that it had": {known + broken, nil, client.Known},
 		"a user's":                    {"X-Spam-Tallyfold: uncounted; reason=own\r\n" + plain, nil, client.Uncounted},
 		"scanned by its sender too":   {allowed + "X-Spam-Tallyfold: not_popular; fingerprint=ab\r\n" + plain, nil, client.Allowed},
+		"a user's, with no header":    {submitted + plain, nil, client.Uncounted},
+		"another site's user's":       {"Received: from a.example ([192.0.2.7]) by mx with ESMTP\r\n" + submitted + plain, nil, client.Taken},
 		"never signed":                {known + plain, nil, client.Taken},
 		"straight from its sender":    {allowed + plain, http.Header{"Client-Ip": {"192.0.2.7"}}, client.Taken},
 		"SpamAssassin says otherwise": {"X-Spam-Tallyfold: popular; fingerprint=ab\r\n" + allowed + plain, nil, client.Taken},

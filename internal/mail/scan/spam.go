@@ -79,6 +79,9 @@ func (s *Scanner) readSpam(message io.Reader, envelope http.Header) (r client.Sp
 		}
 	}
 	inner, verdict := &Incoming{raw: saved.Raw}, saved.Verdict()
+	if verdict.Status == "" && saved.Submitted { // Such mail gets no header.
+		verdict = mailbox.Verdict{Status: client.Uncounted, Reason: reasonOwn}
+	}
 	inner.setEnvelope(envelope)
 	r.Message, r.Unchecked = s.read(inner)
 	// A signature may have expired since, or a field that it covers have been removed.

@@ -74,6 +74,8 @@ type Arrival struct {
 	Host, Client string
 	// Author is the value of From, and Result that of our header, if there is exactly one.
 	Author, Result string
+	// Body is a hash of that, and Recipients of those of the envelope.
+	Body, Recipients uint64
 
 	hops []hop
 }
@@ -98,7 +100,13 @@ type passage struct {
 	// author keeps a local user from borrowing another message's result.
 	author uint64
 	// client tells it from a later message with the same queue id, which Postfix uses again.
-	client netip.Addr
+	client           netip.Addr
+	body, recipients uint64
+}
+
+// is says whether an arrival is of the very same message. One that was allowed for its recipients must have no others.
+func (p passage) is(a Arrival) bool {
+	return p.author == a.author() && p.body == a.Body && (p.recipients == a.Recipients || !strings.Contains(p.result, "reason=recipient"))
 }
 
 // Site is what is known of a site's mail servers. Its zero value is ready, and it is safe for concurrent use.
@@ -120,7 +128,7 @@ func (s *Site) Note(a Arrival, result string) {
 		a.Client = ""
 	}
 	if a.QueueID != "" {
-		s.passages.Put(place{a.Server, a.QueueID}, passage{result, a.author(), addressOf(a.Client)})
+		s.passages.Put(place{a.Server, a.QueueID}, passage{result, a.author(), addressOf(a.Client), a.Body, a.Recipients})
 	}
 }
 
@@ -141,18 +149,24 @@ type Earlier struct {
 // Passed says whether a message is not to be judged: the site has accepted it, or one of its users has sent it.
 func (s *Site) Passed(a Arrival) (Earlier, bool) {
 	h := s.earlierHop(a.Way, a.Host, addressOf(a.Client), a.hops)
+	if len(a.hops) > 0 && addressOf(a.Client).IsPrivate() { // It may be a host that the operator has not named, or a stranger.
+		if first, remembered := s.recall(a.hops[0]); remembered && first.is(a) {
+			h = a.hops[0]
+		}
+	}
 	first, remembered := s.recall(h)
 	status, _, _ := strings.Cut(first.result, ";")
-	// A local user can speak SMTP too. But Postfix may rewrite From on a later pass, and that must shed no mark.
-	mayBorrow := a.Way == Sendmail || addressOf(a.Client).IsLoopback() && !(client.Finding{Status: status}).Marked()
+	finding := client.Finding{Status: status}
+	// A local user can speak SMTP too. But Postfix may rewrite From on a later pass, and that must shed no score.
+	mayBorrow := addressOf(a.Client).IsLoopback() && !finding.Marked() && !finding.Hinted()
 	switch {
 	case h.authenticated:
 	case h.queueID == "" && a.Way != Sendmail && a.Way != Accepted:
 		return Earlier{}, false
+	case remembered && a.Way == Inbound && addressOf(a.Client).IsLoopback() && first.body != a.Body:
+		return Earlier{}, false
 	case remembered && (first.author == a.author() || !mayBorrow):
 		return Earlier{first.result, h.server == a.Server}, true
-	case remembered && a.Way == Inbound:
-		return Earlier{}, false
 	case !remembered && a.Way != Sendmail: // A forged one was removed when the site took the message.
 		return Earlier{Result: a.Result}, true
 	}

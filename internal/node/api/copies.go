@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -39,8 +40,9 @@ func (s *server) copies(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, refuse(http.StatusInsufficientStorage, "%v", err)
 	}
+	view := &mailView{server: s, at: answer.Now(s.node)}
 	for i, c := range page.Copies {
-		page.Copies[i].Exempt = s.local.Mail.Exempt(c, s.local.Clearings.Cleared, s.local.Clearings)
+		page.Copies[i].Exempt = s.local.Mail.Exempt(view, c)
 	}
 	page.Standing = s.standing()
 	return page, nil

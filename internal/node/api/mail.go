@@ -5,6 +5,7 @@ package api
 import (
 	"cmp"
 	"errors"
+	"net"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -83,7 +84,8 @@ func onThisMachine(handle handler) handler {
 
 func fromThisMachine(r *http.Request) bool {
 	from, _ := netip.ParseAddrPort(r.RemoteAddr)
-	return from.Addr().Unmap().IsLoopback()
+	to, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr) // An API on one other address has no loopback.
+	return from.Addr().Unmap().IsLoopback() || to != nil && to.AddrPort().Addr().Unmap() == from.Addr().Unmap()
 }
 
 func (s *server) judge(r *http.Request) (any, error) {

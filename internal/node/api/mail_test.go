@@ -1,7 +1,9 @@
 package api
 
 import (
+	"context"
 	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -111,4 +113,13 @@ func TestAClaimIsDatedByTheFiltersWaitAndNotByItsClock(t *testing.T) {
 			t.Errorf("it waited for 2s, and the peer is told of %v", f.waited)
 		}
 	})
+}
+
+func TestAClientAtTheAPIsOwnAddressIsOnItsMachine(t *testing.T) {
+	ctx := context.WithValue(t.Context(), http.LocalAddrContextKey, &net.TCPAddr{IP: net.ParseIP("10.0.0.1"), Port: 7401})
+	for from, want := range map[string]bool{"10.0.0.1:5": true, "10.0.0.2:5": false} {
+		if fromThisMachine((&http.Request{RemoteAddr: from}).WithContext(ctx)) != want {
+			t.Errorf("%s: want %v", from, want)
+		}
+	}
 }

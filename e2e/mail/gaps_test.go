@@ -1,0 +1,51 @@
+//go:build mail
+
+package mail
+
+// This file shows mail that is still not counted, or not cleared.
+
+import (
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/lab/cluster"
+)
+
+func TestMailIsCountedThoughItsNodeIsAwayForEpochs(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "F50", "it was never counted") {
+		return
+	}
+	h, spam := header("claim"), letter("watches.example", 0, pitch)
+	h.Epoch = 10
+	n := startWith(t, cluster.Options{Header: h})
+	r, keys := n.relay(0, relayOptions{}), keysOf(t, spam, "")
+	for i := 1; i < threshold; i++ {
+		n.claim(i, keys)
+	}
+	must(t, n.Kill(0))
+	r.expect("reader", spam, `delivered \[unavailable`)
+	time.Sleep(20 * time.Second)
+	must(t, n.Restart(0))
+	time.Sleep(20 * time.Second)
+	if got, _ := n.client(1).Lookup(t.Context(), keys[0], "claim"); got.Status != client.Popular && got.Remembered == nil {
+		t.Error("it was never counted")
+	}
+}
+
+func TestAMessageThatIsClearedPartlyByFingerprintHasItsDigestCleared(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "F49", "its digest is not cleared") {
+		return
+	}
+	n, key, file := start(t, "claim"), keysOf(t, parishNews, "")[0], putFile(t, t.TempDir(), "news.eml", parishNews)
+	for i, named := range []string{key, file, file} {
+		n.clear(i, named)
+	}
+	n.awaitCleared(key, true, n.apis(1)...)
+	if got, _ := n.client(0).Clearing(t.Context(), pyzorDigest(t, parishNews)); !got.Cleared {
+		t.Error("its digest is not cleared")
+	}
+}
