@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/node/home"
 	"tallyfold.org/tallyfold/internal/node/wal"
@@ -198,4 +200,27 @@ func codeOf(err error) int {
 		return refusal.Code
 	}
 	return 0
+}
+
+func TestMembersThatAllLoseTheirRingsDenyNothingThatWasInThem(t *testing.T) {
+	t.Parallel()
+	n, m, all := start(t, time.Minute), newMessage("listed"), lo.Range(peers)
+	n.deliver(m, client.WaitSaved, 0, 1, 2, 3)
+	n.awaitListed(0, m, threshold)
+	n.each(n.Kill, all...)
+	for _, i := range all {
+		n.must(os.Remove(filepath.Join(home.DataDir(n.node(i).Dir), wal.RingName)))
+	}
+	for range 2 {
+		n.each(n.Restart, all...)
+		n.eventually(func() error {
+			_, err := n.client(0).Lookup(t.Context(), m.fingerprint, "")
+			return err
+		})
+		for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+			if got, _ := n.client(0).Lookup(t.Context(), m.fingerprint, ""); got.Status == client.NotPopular {
+				t.Fatalf("it denies a listed item: %+v", got)
+			}
+		}
+	}
 }

@@ -14,7 +14,9 @@ An authority of 958722a reads no mark, and stops only at a roster that it cannot
 
 **Tests.** The end of `upgrade.TestARunningNetworkIsUpgradedNodeByNode`, for each release; `wal.TestTheLastFormatOpensWholeAndIsRenamedWhereverThatIsCutShort`. The golden tests in `e2e/upgrade` now open 32c8f12's folders too.
 
-**What is left.** If every member's folder loses `ring.v1` at once, each takes itself for restored, and tallies are stale. But a listing that was only in the rings is then on no disk, and is denied.
+**If every member lost `ring.v1` at once,** each took itself for restored, and tallies were stale. But once all were back they denied the listings that had been only in the rings.
+A member that has no ring, and files that are too short for its mark, now takes only sound peers' word for its list. Failing that, it says `stale` of unlisted items for four epochs, through restarts too. Those listings are on no disk, and are not remembered.
+To refuse the folder would let an operator put the file back, but would stop one node that the rest could refill. The test is `e2e.TestMembersThatAllLoseTheirRingsDenyNothingThatWasInThem`.
 
 **The scripts of B5, B6 and B8,** and their controls, wait for 958722a to answer from a folder in which this release has run. So they now end undecided, at its refusal.
 To meet them it would have to read what protocol 7 logs, and the ring. It can read neither, and would deny what is in them, which is the bug.

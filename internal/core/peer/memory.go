@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/member"
 	"tallyfold.org/tallyfold/internal/core/route"
@@ -42,15 +44,20 @@ func (m *memory) replayNote(p wire.Period) {
 // caughtUpNote is that record's kind.
 const caughtUpNote = wire.Inventory
 
-// restoredNote is the kind of the record that keeps memory.restored, so that another start does not end the doubt.
+// restoredNote is the kind of the record that keeps memory.restored, so that another start does not end the doubt. It has a body if the log was truncated.
 const restoredNote = wire.Summary
 
 func (p *Peer) noteRestored() {
 	p.memory.founding = p.cfg.FirstStart && p.rosters.Latest().Version == 1
+	p.feed.Truncated = p.cfg.Truncated || p.feed.Truncated && p.restoredLately()
 	if p.cfg.Restored || p.cfg.Rebooted || p.disk.Damaged {
 		p.memory.restored = wire.Period{Version: p.rosters.Latest().Version, Epoch: p.now.Epoch}
-		p.disk.Append(wire.Message{Kind: restoredNote, Period: p.memory.restored})
+		p.disk.Append(wire.Message{Kind: restoredNote, Period: p.memory.restored, Body: lo.Ternary(p.feed.Truncated, []byte{1}, nil)})
 	}
+}
+
+func (p *Peer) restoredLately() bool {
+	return p.memory.restored.Epoch != 0 && p.now.Epoch <= p.memory.restored.Epoch+keptEpochs+1
 }
 
 // started dates the start by the clock as it is now.
@@ -68,7 +75,7 @@ func (p *Peer) memoryOf(t *term) member.Memory {
 	return member.Memory{
 		Forgetful:      forgetful,
 		ForgetfulEarly: forgetful && early,
-		Restored:       m.restored.Epoch != 0 && p.now.Epoch <= m.restored.Epoch+keptEpochs+1,
+		Restored:       p.restoredLately(),
 		KnownIn:        min(t.openedIn, cmp.Or(m.noted[t.version()], t.openedIn)),
 	}
 }

@@ -54,6 +54,8 @@ type Evidence struct {
 	StartsSound bool
 	// Newcomer says that it has not run before, and that it started before the version which enrols it began.
 	Newcomer bool
+	// Truncated says that it has lost its newest records, as all others may have. Only sound peers can make up for that.
+	Truncated bool
 
 	// Connected says that most neighbours are heard, and bear the clock out.
 	Connected bool
@@ -148,6 +150,8 @@ func (e Evidence) restores(lostAt time.Duration) bool {
 		return false
 	case e.Vouched:
 		return true
+	case lostAt == 0 && e.Truncated:
+		return false
 	case !isWitness: // It has signed for nothing, so the head need only be later by every honest clock.
 		return after > 4*clock.Skew
 	}

@@ -113,6 +113,12 @@ func EverWiped(dir string) bool {
 	return c.Wiped
 }
 
+// Exceeds says whether the mark in dir is of more than some files have.
+func Exceeds(dir string, lengths map[uint64]int64) bool {
+	c, _ := read(dir)
+	return c.isLongerThan(lengths)
+}
+
 func (c contents) isLongerThan(lengths map[uint64]int64) bool {
 	epochs := slices.Sorted(maps.Keys(lengths))
 	oldest, newest := epochs[0], epochs[len(epochs)-1]
