@@ -11,3 +11,6 @@
 **Cost.** A node with an empty disk is ready only after the fetch: 35 minutes for a full week, by the pace of 128 KiB a second. One that was away for over three epochs takes about a second more.
 
 **Tests.** `remember.TestAStoreIsWholeOnlyOnceAllThatItFetchedIsOnDisk`, `node.TestANodeIsNotReadyWithoutItsPastListingsOnDisk`.
+
+**One run is unexplained.** Before any fault, the script of U43 once found 998 of its 1,000 sampled items remembered by all five. It does not say what the other two were.
+We could not have that again. Two more runs had all 1,000. Two others looked up every item at every node, and found all of 100,000, and all of 150,000 with the nodes overloaded on one core.
