@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/network/sig/sigtest"
@@ -126,9 +125,6 @@ func TestALongerWindowBringsBackNothingThatHadExpired(t *testing.T) {
 }
 
 func TestAWindowThatGrowsAsMembersLeaveBringsBackNothingThatHadExpired(t *testing.T) {
-	if knownbug.Open(t, "W4", `had expired, and counts again`) {
-		return
-	}
 	first := rulestest.New(9, func(s *roster.Sizes) { s.Window = roster.Window{Seconds: 86400, DailyMail: 1_000_000} })
 	const dated = 10
 	expired := dated + first.Roster.WindowEpochs(first.Genesis.Epoch) + 1
@@ -139,5 +135,24 @@ func TestAWindowThatGrowsAsMembersLeaveBringsBackNothingThatHadExpired(t *testin
 	}
 	if second.CheckCounted(second.Roster.FromEpoch, reports) == nil {
 		t.Error("the report had expired, and counts again")
+	}
+}
+
+// After a vote for a longer window, members come and go more often than a version can name windows.
+func TestAWindowThatShrinksAndGrowsOftenBringsBackNothingThatHadExpired(t *testing.T) {
+	v := rulestest.New(9, func(s *roster.Sizes) { s.Window = roster.Window{Seconds: 180, DailyMail: 1_000_000} })
+	v = v.Next(20, func(d *roster.Draft) { d.Window.Seconds = 86400 })
+	for range 10 {
+		last := v.Roster.Members()[8]
+		v = v.Next(v.Roster.FromEpoch+1, func(d *roster.Draft) { _, _ = d.Leave(last.ID), d.Leave(last.ID-1) })
+		v = v.Next(v.Roster.FromEpoch+1, func(d *roster.Draft) {
+			for range 2 {
+				key := sig.FromSeed([32]byte{byte(d.NextID)})
+				d.Join(key.Public(), v.Version.Network.VoteKey(key), last.Address)
+			}
+		})
+	}
+	if first := v.Roster.FirstDate(v.Genesis.Epoch); first != 17 {
+		t.Errorf("reports count from epoch %d, and all before 17 had expired", first)
 	}
 }

@@ -10,6 +10,6 @@
 
 **Tests.** `TestALongerWindowBringsBackNothingThatHadExpired` (internal/rules).
 
-**Cost.** Such a roster has a new form. A window that grows with no vote, because the network has shrunk, names nothing, and can still bring back what is left of one segment.
+**A window also grows with no vote,** when members leave and a longer one fits. The first fix named nothing then. Every growth is now named. A network whose size wavers would soon have pushed a voted window out of the eight places, so an entry replaces the earlier ones that are no shorter, which it implies. `TestAWindowThatGrowsAsMembersLeaveBringsBackNothingThatHadExpired` and `TestAWindowThatShrinksAndGrowsOftenBringsBackNothingThatHadExpired` show both.
 
-**Expected to fail,** for what remains: `TestAWindowThatGrowsAsMembersLeaveBringsBackNothingThatHadExpired`.
+**Cost.** Such a roster has a new form, which 32c8f12 cannot read. With the default window, a leave can now bring one about from 15 members on.

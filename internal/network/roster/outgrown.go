@@ -6,13 +6,14 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 )
 
 // maxOutgrown bounds how many a version names. The oldest go first.
 const maxOutgrown = 8
 
-// An Outgrown window is one that the authorities have replaced by a longer.
+// An Outgrown window is one that a longer has replaced: by a vote, or because more fits fewer members.
 type Outgrown struct {
 	Seconds uint32
 	// Until is as in a FormerKey.
@@ -37,8 +38,10 @@ func (r *Roster) outgrownAfter(sizes Sizes, n int) (outgrown []Outgrown) {
 	for _, o := range r.Outgrown {
 		outgrown = append(outgrown, Outgrown{o.Seconds, cmp.Or(o.Until, r.FromEpoch)})
 	}
-	if was := r.Sizes.windowAmong(r.Len()); sizes.Window != r.Sizes.Window && sizes.windowAmong(n) > was {
-		outgrown = append(outgrown, Outgrown{Seconds: uint32(was / time.Second)})
+	if was := r.Sizes.windowAmong(r.Len()); sizes.windowAmong(n) > was {
+		last := Outgrown{Seconds: uint32(was / time.Second)}
+		saysLess := func(earlier Outgrown) bool { return earlier.Seconds >= last.Seconds }
+		outgrown = append(slices.DeleteFunc(outgrown, saysLess), last)
 	}
 	return outgrown[max(0, len(outgrown)-maxOutgrown):]
 }
