@@ -143,3 +143,5 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | the end of `TestSevenOperatorsWhoTrustNobody` | a few claims hide no past listing | It passed on a count of 4 that the window raised to 9 within a second, and now asks for 9. `api.TestAFewClaimsDoNotHideThatAnItemWasPopular` has the former case, but not its header and ports | |
 | `TestAFullNodeOfTheLargestNetworkMeetsItsMemoryTarget`; `TestANetworkHasAllThatItSaved` | as named | The first now sends heads too. In the second, the wiped peer is given time to show the listings | |
 | the checker's `hasJustLeft` and `stillHeld` | a listing lasts an epoch | A leaver may be stale as soon as its own clock drops it, though its epoch has not moved (roster seed 1). For the other, see U37 | |
+| `registry.TestASplitInHalvesDoesNotHandTheRosterToTheLiars` (R16) | as named | Its mark is off. It took all the silent for the ballot, and now takes `Absent`, as the service does, over three versions. It wants exactly 200 left | not yet read |
+| `loseHalf`, in `growth.TestNetworkOutlivesItsFounders` | a network recovers from an exodus of half with no operator | In the same time, and with no operator, 8 of the 10 must be dropped, and the survivors ready. The other two must go after `absent --gone` | not yet read |

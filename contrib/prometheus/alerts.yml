@@ -134,4 +134,4 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: The authority hears too few others to vote, or to drop anybody. See tallyfold authority status.
+          summary: The authority cannot vote yet, or can drop nobody. See tallyfold authority status.

@@ -14,6 +14,9 @@ import (
 
 const cutOffWarning = "Under half of the peers have checked in lately, so the fault may be this authority's. It does not count this time as anyone's absence."
 
+const needsWordWarning = "A third of the peers have been dropped. If they are only cut off, more drops could leave liars in the majority, so this authority votes for none. " +
+	"If you know that they have gone for good, give `tallyfold authority absent --gone`."
+
 const crowdedWarning = "This authority has too many connections, and is closing some. It counts this time as the absence only of peers that it cannot dial."
 
 func newAuthorityStatus(dir *string) *cobra.Command {
@@ -62,6 +65,9 @@ func describeAuthority(out io.Writer, status service.Status) {
 	}
 	if status.CutOff {
 		fmt.Fprintln(out, cutOffWarning)
+	}
+	if status.NeedsWord {
+		fmt.Fprintln(out, needsWordWarning)
 	}
 	if status.Waking {
 		fmt.Fprintln(out, "It does not vote yet: it cannot tell that its disk is the latest, and waits to hear the other authorities, or half of the members. See `tallyfold authority resume --help`.")
@@ -132,7 +138,8 @@ version are then refused, and the peers that the lost one dropped need new ones.
 }
 
 func newAbsent(dir *string) *cobra.Command {
-	return &cobra.Command{
+	var gone bool
+	cmd := &cobra.Command{
 		Use:   "absent",
 		Short: "List the peers that have stopped checking in",
 		Long:  "Absent lists what this authority has seen. A peer is dropped when a quorum of them find it absent.",
@@ -144,6 +151,12 @@ func newAbsent(dir *string) *cobra.Command {
 			}
 			if status.CutOff {
 				fmt.Fprintln(cmd.ErrOrStderr(), cutOffWarning)
+			}
+			if gone {
+				return service.ConfirmGone(*dir)
+			}
+			if status.NeedsWord {
+				fmt.Fprintln(cmd.ErrOrStderr(), needsWordWarning)
 			}
 			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 			fmt.Fprintln(table, "PEER\tADDRESS\tSILENT FOR\tVOTE")
@@ -157,4 +170,6 @@ func newAbsent(dir *string) *cobra.Command {
 			return table.Flush()
 		},
 	}
+	cmd.Flags().BoolVar(&gone, "gone", false, "give your word that the peers dropped so far have gone for good, so that a third of the rest may be dropped")
+	return cmd
 }

@@ -1,7 +1,8 @@
 # A stranger's flood got honest peers dropped (R16, R43)
 
 Tests: `service.TestAFloodClosesItsOwnConnections`, `TestNobodyIsAbsentWhileTheDoorClosesConnections`. For cuts: `registry.TestACutDoesNotHandTheRosterToTheLiars`, `service.TestMembersThatOthersCanReachAreNotDropped`, `TestLiarsCannotKeepAbsenceGoingWithoutAnHonestSearch`.
-**Still open:** `registry.TestASplitInHalvesDoesNotHandTheRosterToTheLiars`.
+For the limit on drops: `registry.TestASplitInHalvesDoesNotHandTheRosterToTheLiars`, `TestCutsInTurnDoNotHandTheRosterToTheLiars`, `TestBallotsTogetherDropNoMoreThanEachWould`.
+**Still open:** `registry.TestACutLeavesLiarsAThirdOfTheRoster`.
 
 **How it showed.** In a flood of idle connections, peers 300 ms away never finished a check-in, and were dropped. Near ones kept the absence clock going.
 
@@ -24,8 +25,13 @@ Built: the first and the last together, and only a check-in that reports on its 
 So each silent peer is dialled by 21 honest ones in a round of check-ins, on average, at any size; where 64 or fewer are silent, by all. A note is written without waiting, like a seal, so no flood of guests withholds it.
 The price: an exodus of between a half and two thirds now needs the operators, and the address of a peer that has gone is dialled about a hundred times an epoch for each authority until it is dropped.
 
-**What remains.** A cut that parts 150 honest peers from the authorities and from the other 50, while 100 liars keep quiet about them, gives the authorities the very messages of an exodus of half.
-That must end in those drops, if a network is to recover from it by itself. The same holds of fewer peers that are cut off from everybody. They return by themselves after the cut.
+**A split in halves still did.** A cut that parts 150 honest peers from the authorities and from the other 50, while 100 liars keep quiet about them, gives the authorities the very messages of an exodus of half.
+A model that judged the known issues again stopped the clock whenever liars could be most of those who check in. No exodus of over a third then ends without operators.
+We limit the number of drops instead. Of those 300, 100 go. If it was an exodus, 150 of 200 run, and the network works again by itself. If it was a cut, liars are half, and not most.
+Each authority counts drops against newcomers, so cuts in turn gain nothing, and a version has no more drops than each of a quorum of its ballots. `authority absent --gone` starts the count again, and so does a version that drops more.
+The price: a network that shrinks by over a third through absence keeps its further dead members until its operators give that word.
+
+**What remains.** Any drop of an honest member takes liars who were a third above that, and half of the roster can hold a jury. Only a vote on every drop would prevent it. Newcomers during a cut make room for more drops.
 
 **Attacked.** The fix held, but a stranger who kept the door full put off every drop, and so the recovery from an exodus (R43: `service.TestAStrangerCannotPutOffTheRecoveryFromAnExodus`).
 Stopping the clock only for peers of the networks that lose connections would not stop a stranger who has many. So an authority in a flood dials every member, and counts that time against those whose ports take no connection.

@@ -211,17 +211,25 @@ func (b *Base) room(ballots []Ballot) map[sig.PublicKey]int {
 	}
 	room := map[sig.PublicKey]int{}
 	for giver, counts := range counts {
-		if slices.Sort(counts); len(counts) >= Quorum(b.Policy) {
-			room[giver] = counts[len(counts)-Quorum(b.Policy)]
-		}
+		room[giver] = b.reachedByQuorum(counts)
 	}
 	return room
 }
 
-// dropped returns a Drop for each peer that a quorum find absent.
+// reachedByQuorum returns the highest number that a quorum of the counts reach.
+func (b *Base) reachedByQuorum(counts []int) int {
+	if len(counts) < Quorum(b.Policy) {
+		return 0
+	}
+	slices.Sort(counts)
+	return counts[len(counts)-Quorum(b.Policy)]
+}
+
+// dropped returns a Drop for each peer that a quorum find absent, but no more than each of a quorum would drop.
 func (b *Base) dropped(ballots []Ballot) (drops []Change) {
-	witnesses := map[roster.ID]int{}
+	witnesses, counts := map[roster.ID]int{}, []int{}
 	for _, ballot := range ballots {
+		counts = append(counts, len(ballot.Absent))
 		for _, id := range slices.Compact(slices.Sorted(slices.Values(ballot.Absent))) {
 			witnesses[id]++
 		}
@@ -231,5 +239,5 @@ func (b *Base) dropped(ballots []Ballot) (drops []Change) {
 			drops = append(drops, Change{Kind: Drop, Key: m.Key, Address: m.Address})
 		}
 	}
-	return drops
+	return drops[:min(len(drops), b.reachedByQuorum(counts))]
 }

@@ -1,6 +1,7 @@
 package registry_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -16,10 +17,63 @@ func TestACutDoesNotHandTheRosterToTheLiars(t *testing.T) { cutSparing(t, 1) }
 
 // The cut leaves the authorities with the liars and 50 honest peers, none of which can reach the other 150.
 func TestASplitInHalvesDoesNotHandTheRosterToTheLiars(t *testing.T) {
-	if knownbug.Open(t, "R16", `with no operator asked, the next version has`) {
+	if left := afterCuts(t, new(registry.Attendance), 300, 150, 150, 150); left != 200 {
+		t.Errorf("with no operator asked, %d peers are left, of which 100 lie", left)
+	}
+}
+
+func TestCutsInTurnDoNotHandTheRosterToTheLiars(t *testing.T) {
+	if left := afterCuts(t, new(registry.Attendance), 300, 250, 200, 150, 100); left != 200 {
+		t.Errorf("with no operator asked, %d peers are left, of which 100 lie", left)
+	}
+}
+
+func TestACutLeavesLiarsAThirdOfTheRoster(t *testing.T) {
+	if knownbug.Open(t, "R16", `250 peers are left`) {
 		return
 	}
-	cutSparing(t, 50)
+	if left := afterCuts(t, new(registry.Attendance), 300, 250); left < 300 {
+		t.Errorf("with no operator asked, %d peers are left, of which 100 lie", left)
+	}
+}
+
+func TestDropsGoOnAfterTheOperatorsHaveDroppedTheRestOfAnExodus(t *testing.T) {
+	var a registry.Attendance
+	if afterCuts(t, &a, 300, 150, 150); !a.NeedsWord(a.Absence) {
+		t.Error("it does not ask for its operator's word")
+	}
+	if left := afterCuts(t, &a, 150, 140); left != 140 || a.NeedsWord(a.Absence) {
+		t.Errorf("ten of the remaining 150 have gone, and %d are left", left)
+	}
+}
+
+// afterCuts returns how many peers are left once an authority has reached only so many, for four days each.
+func afterCuts(t *testing.T, a *registry.Attendance, peers int, reached ...roster.ID) int {
+	const absence = 72 * time.Hour
+	a.Expect(absence, time.Hour)
+	for _, heard := range reached {
+		a.Follow(authoritytest.New(t, 1, peers).Roster)
+		for range 96 {
+			a.Advance(time.Hour, absence)
+			for id := range heard {
+				a.Hear(id)
+			}
+		}
+		peers -= len(a.Absent(absence))
+	}
+	return peers
+}
+
+// Each authority would drop three, and not the same three.
+func TestBallotsTogetherDropNoMoreThanEachWould(t *testing.T) {
+	w := authoritytest.New(t, 4, 9)
+	var ballots []change.Ballot
+	for i, key := range w.Authorities {
+		ballots = append(ballots, w.Sign(key, change.Ballot{Absent: slices.Delete([]roster.ID{0, 1, 2, 3}, i, i+1)}))
+	}
+	if outcome, err := w.Count(change.Bundle(ballots)); err != nil || outcome.Draft.Len() != 6 {
+		t.Errorf("six are not left: %v", err)
+	}
 }
 
 func cutSparing(t *testing.T, honest roster.ID) {

@@ -24,6 +24,7 @@ type Status struct {
 	Voters       int    // the authorities, this one too, that were heard within an epoch and wait for nothing
 	CutOff       bool   // it hears too few peers to judge any absent
 	Crowded      bool   // it is closing connections, and so judges absent only those that it cannot dial
+	NeedsWord    bool   // it has dropped a third of the members, and drops no more without its operator's word
 	Waking       bool   // it has not heard enough of the others since it started, and does not vote
 	Copied       bool   // nor are its files the ones that it left
 	LacksRecords bool   // so it votes on nobody's joining or returning
@@ -91,6 +92,7 @@ func (s *service) status(now time.Time) Status {
 	r, absence := s.base.Roster, s.config.Absence.Duration
 	status := Status{Version: r.Version, Peers: r.Len(), NextVote: s.nextVote(s.applicantWaits), Quorum: change.Quorum(s.base.Policy), CutOff: s.attendance.CutOff(absence), Crowded: s.crowded}
 	status.Waking, status.Copied, status.LacksRecords = waking, s.copied && waking, !s.history.whole()
+	status.NeedsWord = s.attendance.NeedsWord(absence)
 	s.heardAt[s.key.Public()], s.waits[s.key.Public()] = now, waking || s.session == nil || s.isBehind() || s.stuck != nil
 	if s.isBehind() {
 		status.Behind = s.behind
