@@ -93,7 +93,7 @@ func compareAskers(c client.ClearingCertificate, a clearing.Account) (unbacked i
 	return len(c.Askers) - len(signed.Askers), nil
 }
 
-// heldInItsTime refuses askers who were enough only under a version that had ended when they asked, or are too few now.
+// heldInItsTime refuses askers who were enough only under a version that had ended when they asked, or were too few by its end, or are now.
 func (v Verifier) heldInItsTime(a clearing.Account) error {
 	next := v.rosters.Version(a.Voices.Version + 1)
 	for _, asker := range a.Askers {
@@ -101,9 +101,13 @@ func (v Verifier) heldInItsTime(a clearing.Account) error {
 			return fmt.Errorf("%v asked after roster %d had ended", asker.Plea.Signer, a.Voices.Version)
 		}
 	}
-	inForce := v.Present.At(v.genesis.EpochAt(v.now))
-	if v.now.Unix() < a.Until && inForce.Version > a.Voices.Version && !clearing.NewVoices(v.genesis, v.Present, inForce).Suffice(a.Askers) {
-		return fmt.Errorf("its askers are too few under roster %d, which is now in force; ask a node whether it is still cleared", inForce.Version)
+	last, _ := v.governing(v.genesis.EpochAt(time.Unix(min(v.now.Unix(), a.Until-1), 0)))
+	if last.Version <= a.Voices.Version {
+		return nil
 	}
-	return nil
+	then, err := v.Present.From(last)
+	if err == nil && !clearing.NewVoices(v.genesis, then, last).Suffice(a.Askers) {
+		return fmt.Errorf("its askers are too few under roster %d, which took effect before their requests expired", last.Version)
+	}
+	return err
 }

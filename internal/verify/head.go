@@ -21,7 +21,7 @@ func (v Verifier) head(c client.HeadCertificate) (string, error) {
 func (v Verifier) witnessed(c client.HeadCertificate) (head rules.Update, words string, err error) {
 	made := time.UnixMilli(c.Head.TimeMS)
 	period := wire.Period{Version: c.Head.RosterVersion, Epoch: v.genesis.EpochAt(made)}
-	version, err := v.certifying(c.Network, period)
+	version, err := v.certifying(c.Network, period, nil)
 	if err != nil {
 		return head, "", err
 	}

@@ -39,10 +39,7 @@ func (v Verifier) barsFor(e rules.Entry) (rules.Bars, error) {
 		if bars.Known(e) {
 			return bars, nil
 		}
-		var before *roster.Roster
-		if v.Past != nil {
-			before = v.Past(versions[0].Version - 1)
-		}
+		before := v.past(versions[0].Version - 1)
 		if before == nil {
 			return bars, fmt.Errorf("its status cannot be checked without roster %d; name the folder of a node or an authority that ran at that time", versions[0].Version-1)
 		}

@@ -62,17 +62,44 @@ func TestStatusAndSources(t *testing.T) {
 	}
 }
 
-// Version 2 begins in epoch 2, and reaches the members only after epoch 15.
 func TestAVeryLateVersionVoidsNoCertificate(t *testing.T) {
+	if err := verifyOverdue(rulestest.NewWith(sig.NewEd25519(), 7)); err != nil {
+		t.Error(err)
+	}
+}
+
+// The four voters are a third of twelve.
+func TestAThirdOfTheMembersCannotSignAsARetiredJury(t *testing.T) {
+	w := rulestest.NewWith(sig.NewEd25519(), 7)
+	for joiners, valid := range map[byte]bool{4: true, 5: false} {
+		err := verifyOverdue(w, func(d *roster.Draft) {
+			for i := range joiners {
+				key := sig.FromSeed([32]byte{i})
+				d.Join(key.Public(), w.Network.VoteKey(key), "joiner.invalid:7400")
+			}
+		})
+		if (err == nil) != valid {
+			t.Errorf("with %d newcomers: %v", joiners, err)
+		}
+	}
+}
+
+func TestAVeryLateVersionVoidsNoCertificateOfAJuryThatIsFewOfTheMembers(t *testing.T) {
 	if knownbug.Open(t, "O2", `cannot sign for epoch 15`) {
 		return
 	}
-	w := rulestest.NewWith(sig.NewEd25519(), 7)
+	w, _ := versions()
+	if err := verifyOverdue(w); err != nil {
+		t.Error(err)
+	}
+}
+
+// Version 2 begins in epoch 2, and reaches the members only after epoch 15.
+func verifyOverdue(w *rulestest.Network, changes ...func(*roster.Draft)) error {
 	entry, jury := rules.Entry{Item: rulestest.Item(1), Count: 4, CountedIn: 15}, w.Juries(15)[0]
 	update := w.UpdateBy(w.Proposal(w.Genesis.StartOf(15), entry), jury.Majority())
 	file := answer.Certificate(client.Standing{}, w.Network.ID, rules.Bars{}, peer.Certificate{Entry: entry, Update: update, Jury: jury})
-	chain := rulestest.Must(roster.NewChain(w.Genesis, w.Network, w.Roster, w.Next(2).Roster))
-	if _, err := verify.New(w.Genesis, chain, w.Genesis.StartOf(16)).File(rulestest.Must(json.Marshal(file))); err != nil {
-		t.Error(err)
-	}
+	chain := rulestest.Must(roster.NewChain(w.Genesis, w.Network, w.Roster, w.Next(2, changes...).Roster))
+	_, err := verify.New(w.Genesis, chain, w.Genesis.StartOf(16)).File(rulestest.Must(json.Marshal(file)))
+	return err
 }

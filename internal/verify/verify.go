@@ -96,6 +96,32 @@ func (v Verifier) under(version uint64) (*rules.Version, error) {
 	return under, nil
 }
 
+// governing returns the version that is in force in an epoch, or if that is not known, an earlier one.
+func (v Verifier) governing(epoch uint64) (_ *roster.Roster, known bool) {
+	low, high := v.rosters.At(epoch), v.Present.At(epoch)
+	if high.FromEpoch <= epoch {
+		return high, true
+	}
+	for low.Version >= v.rosters.Latest().Version && high.Version > low.Version+1 {
+		switch between := v.past((low.Version + high.Version) / 2); {
+		case between == nil:
+			return low, false
+		case between.FromEpoch <= epoch:
+			low = between
+		default:
+			high = between
+		}
+	}
+	return low, true
+}
+
+func (v Verifier) past(version uint64) *roster.Roster {
+	if v.Past == nil {
+		return nil
+	}
+	return v.Past(version)
+}
+
 func parseItem(scheme, fingerprint string) (evidence.Item, error) {
 	s, err := evidence.ParseScheme(scheme)
 	if err != nil {

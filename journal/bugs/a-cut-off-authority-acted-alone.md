@@ -8,7 +8,10 @@
 
 **Fix.** An authority asks for a reseed only while half of the members, or 50, have checked in within an epoch, and since it fell due. It finds a member absent only once half have searched since its time ran out.
 
-**What remains.** A version can still be over twelve epochs late, if the authorities fail in mid-vote, or carry an operator's vote in a cut. Saved reports [stay](a-late-version-voided-saved-reports.md), but certificates of that time do not verify. To take them would let old juries sign for ever.
+**Certificates.** A version can still be over twelve epochs late, if the authorities fail in mid-vote, or carry an operator's vote in a cut. Saved reports [stay](a-late-version-voided-saved-reports.md), but certificates of that time did not verify. To take them all would let old juries sign for ever, and a reseed would protect nothing.
+`verify` now takes one whose voters are over a third of the version that governs its epoch, with the same keys. One of those is honest, whatever the seed (`TestAVeryLateVersionVoidsNoCertificate`, `TestAThirdOfTheMembersCannotSignAsARetiredJury`).
+
+**What remains.** From 360 members on, a jury's majority is fewer than that (`TestAVeryLateVersionVoidsNoCertificateOfAJuryThatIsFewOfTheMembers`, expected to fail). Nodes do not apply the new rule, since the bar allows for leavers' claims for only twelve epochs. So a member that had the version is still stale until those updates expire.
 
 **Tests.** `TestAnAuthorityThatIsCutOffDoesNotReseed` (internal/authority/service), `TestAnAuthorityThatIsCutOffFindsNobodyAbsent` (internal/authority/registry).
 

@@ -6,9 +6,9 @@
 
 **Cause.** It read only the pleas, and counted them under whichever version the file named.
 
-**Fix.** A node exports every asker's plea, and `verify` compares the askers, numbers and reasons with them. It refuses a request that was made after the named version had ended, and a clearing that should still hold but has too few askers under the version in force.
+**Fix.** A node exports every asker's plea, and `verify` compares the askers, numbers and reasons with them. It refuses a request that was made after the named version had ended, and a clearing that has too few askers under the version in force: now, or when it expired. At first we left expired ones unchecked, so a refused file passed a month later.
 
-**What remains.** A stored file may name more askers than it has pleas. It still passes, and `verify` says that those are not checked. Signers who backdate their requests can still show that a clearing held under an old roster, if it has since expired.
+**What remains.** A stored file may name more askers than it has pleas. It still passes, and `verify` says that those are not checked. Signers who were enough under an old roster can still date both a request and its end in that roster's time. That gives the bytes of a true file, so only refusing true ones would stop it (`TestAThirdCannotMakeUpAClearingFromWhenTheyWereMore`, expected to fail).
 
 **Tests.** `TestClearings`.
 
