@@ -144,5 +144,5 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `TestAFullNodeOfTheLargestNetworkMeetsItsMemoryTarget`; `TestANetworkHasAllThatItSaved` | as named | The first now sends heads too. In the second, the wiped peer is given time to show the listings | |
 | the checker's `hasJustLeft` and `stillHeld` | a listing lasts an epoch | A leaver may be stale as soon as its own clock drops it, though its epoch has not moved (roster seed 1). For the other, see U37 | |
 | `registry.TestASplitInHalvesDoesNotHandTheRosterToTheLiars` (R16) | as named | Its mark is off. It took all the silent for the ballot, and now takes `Absent`, as the service does, over three versions. It wants exactly 200 left | not yet read |
-| `loseHalf`, in `growth.TestNetworkOutlivesItsFounders` | a network recovers from an exodus of half with no operator | In the same time, and with no operator, 8 of the 10 must be dropped, and the survivors ready. The other two must go after `absent --gone` | not yet read |
+| `loseHalf`, in `growth.TestNetworkOutlivesItsFounders` | a network recovers from an exodus of half | It demanded that half be dropped with no operator, which is R16. The operators now give their word, and no limit has changed. `TestAnExodusOfHalfEndsWithNoOperator` has the recovery without it, which takes four epochs more | not yet read |
 | the case `expired` of `verify.TestClearings` (F3) | an expired clearing still verifies | Its file said that a clearing held for a day, though a newcomer had ended it after five epochs, and the next case refuses that file. It must now be refused later too. `TestAClearingThatRanItsTimeStaysValid` has what it guarded | not yet read |

@@ -141,22 +141,19 @@ func loseHalf(n *network, traffic *mail) (lost []*machine) {
 	n.await("the list of the absent", absenceEpochs, func() bool {
 		return strings.Count(n.tallyfold("authority", "absent", "--dir", n.authorities[0].dir), "\n") == 1+len(lost)
 	})
-	r := n.awaitRoster(2*(*size/3), absenceEpochs+10) // With no operator, they stop where a third that lied would be half.
-	traffic.setOutage(began, float64(r.FromEpoch+1))
-	n.sleepUntil(r.FromEpoch)
-	n.await("the survivors to be ready", 1, n.allReady)
-	n.say("the survivors are ready, %.1f epochs after the loss", n.now()-began)
-
 	for _, a := range n.authorities {
 		if a.up.Load() {
 			n.tallyfold("authority", "absent", "--gone", "--dir", a.dir)
 		}
 	}
-	r = n.awaitRoster(*size-len(lost), 5)
+	r := n.awaitRoster(*size-len(lost), absenceEpochs+10)
 	if survivors := n.serving(r.FromEpoch, r.FromEpoch); len(survivors) != r.Len() {
 		n.t.Fatalf("the roster has %d peers, and only %d of them are alive", r.Len(), len(survivors))
 	}
+	traffic.setOutage(began, float64(r.FromEpoch+1))
 	n.sleepUntil(r.FromEpoch)
+	n.await("the survivors to be ready", 1, n.allReady)
+	n.say("the survivors are ready, %.1f epochs after the loss", n.now()-began)
 	return lost
 }
 

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -158,4 +159,21 @@ func TestAnAuthorityOutlivesAHangup(t *testing.T) {
 		n.check(a.process.Process.Signal(syscall.SIGHUP))
 	}
 	n.vote(func(r *roster.Roster) bool { return r.Sizes.PlannedMail == 28 }, "size", "planned_mail=28")
+}
+
+// The third of them stays on the roster, so the rest doubt for four more epochs, as after any long cut.
+func TestAnExodusOfHalfEndsWithNoOperator(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 3*time.Second)
+	founders := n.found(4, 6)
+	n.await("the founders to be ready", 5, n.allReady)
+	for _, m := range founders[:3] {
+		m.kill()
+	}
+	n.sleepUntil(n.awaitRoster(4, absenceEpochs+10).FromEpoch + 4)
+	n.await("the survivors to be ready", 2, n.allReady)
+	n.expectListedAt(founders[3], "after the exodus")
+	if status := n.tallyfold("authority", "status", "--dir", n.authorities[0].dir); n.latest().Len() != 4 || !strings.Contains(status, "absent --gone") {
+		t.Errorf("%d are left, and the operator is told: %s", n.latest().Len(), status)
+	}
 }

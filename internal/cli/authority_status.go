@@ -14,7 +14,7 @@ import (
 
 const cutOffWarning = "Under half of the peers have checked in lately, so the fault may be this authority's. It does not count this time as anyone's absence."
 
-const needsWordWarning = "A third of the peers have been dropped. If they are only cut off, more drops could leave liars in the majority, so this authority votes for none. " +
+const needsWordWarning = "Over a third of the peers are silent or have been dropped. If they are only cut off, liars could be most of the rest, so this authority drops only a third. " +
 	"If you know that they have gone for good, give `tallyfold authority absent --gone`."
 
 const crowdedWarning = "This authority has too many connections, and is closing some. It counts this time as the absence only of peers that it cannot dial."
@@ -170,6 +170,6 @@ func newAbsent(dir *string) *cobra.Command {
 			return table.Flush()
 		},
 	}
-	cmd.Flags().BoolVar(&gone, "gone", false, "give your word that the peers dropped so far have gone for good, so that a third of the rest may be dropped")
+	cmd.Flags().BoolVar(&gone, "gone", false, "give your word that these peers, and any dropped before, have gone for good, even if they are over a third")
 	return cmd
 }

@@ -28,8 +28,8 @@ The price: an exodus of between a half and two thirds now needs the operators, a
 **A split in halves still did.** A cut that parts 150 honest peers from the authorities and from the other 50, while 100 liars keep quiet about them, gives the authorities the very messages of an exodus of half.
 A model that judged the known issues again stopped the clock whenever liars could be most of those who check in. No exodus of over a third then ends without operators.
 We limit the number of drops instead. Of those 300, 100 go. If it was an exodus, 150 of 200 run, and the network works again by itself. If it was a cut, liars are half, and not most.
-Each authority counts drops against newcomers, so cuts in turn gain nothing, and a version has no more drops than each of a quorum of its ballots. `authority absent --gone` starts the count again, and so does a version that drops more.
-The price: a network that shrinks by over a third through absence keeps its further dead members until its operators give that word.
+Each authority counts drops against newcomers, so cuts in turn gain nothing, and a version has no more drops than each of a quorum of its ballots. `authority absent --gone` takes the silent and the dropped out of that count, and so does a version that drops more.
+The price: a network that shrinks by over a third through absence keeps its further dead members until its operators give that word. We had guessed that an exodus of half would end as soon as before. On 20 real nodes it did not: while any member is away after a long cut, the rest doubt for four epochs (A60).
 
 **What remains.** Any drop of an honest member takes liars who were a third above that, and half of the roster can hold a jury. Only a vote on every drop would prevent it. Newcomers during a cut make room for more drops.
 

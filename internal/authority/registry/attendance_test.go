@@ -172,3 +172,17 @@ func TestAnAuthorityThatIsCutOffFindsNobodyAbsent(t *testing.T) {
 		t.Errorf("once the rest have searched in vain, it votes to drop %v", a.Absent(absence))
 	}
 }
+
+func TestTheOperatorsWordCoversOnlyThoseWhoStayAway(t *testing.T) {
+	for cameBack, want := range map[roster.ID]int{0: 150, 150: 200} {
+		var a registry.Attendance
+		afterCuts(t, &a, 300, 150)
+		a.GiveUp()
+		for id := range cameBack {
+			a.Hear(150 + id)
+		}
+		if left := afterCuts(t, &a, 300, 150); left != want {
+			t.Errorf("%d came back for a while, and %d are left", cameBack, left)
+		}
+	}
+}

@@ -21,7 +21,7 @@ const (
 	attendanceFile = "attendance.json" // when it last heard from each peer
 	foundingFile   = "founding.roster" // the draft of version 1
 	resumeFile     = "resume"          // its operator's word, until the service has read it
-	goneFile       = "gone"            // likewise, that those who were dropped will not return
+	goneFile       = "gone"            // likewise, that the absent will not return
 	recordsDir     = "records"         // who came and went in each version
 	motionsDir     = "motions"         // the changes that its operator has voted for
 	approvedDir    = "approved"        // the applicants that its operator has approved

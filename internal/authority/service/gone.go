@@ -9,8 +9,8 @@ import (
 	"tallyfold.org/tallyfold/internal/node/disk"
 )
 
-// ConfirmGone gives the running authority in dir its operator's word that the members who have been
-// dropped have gone for good, and are not just cut off. It may then drop a third of the rest.
+// ConfirmGone gives the running authority in dir its operator's word that the members who are silent,
+// or were dropped, have gone for good and are not just cut off.
 func ConfirmGone(dir string) error { return disk.Write(filepath.Join(dir, goneFile), nil, disk.Public) }
 
 // takeGone acts on ConfirmGone.
@@ -20,6 +20,6 @@ func (s *service) takeGone() error {
 	} else if err != nil {
 		return err
 	}
-	s.attendance.Dropped = 0
+	s.attendance.GiveUp()
 	return save(filepath.Join(s.Dir, attendanceFile), s.attendance)
 }

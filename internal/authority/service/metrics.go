@@ -17,7 +17,7 @@ func (s *service) describe(text *exposition.Text) {
 	add("voters", "The authorities, this one too, that it has lately heard and that wait for nothing.", status.Voters)
 	add("waking", "1 while it waits to hear enough before it votes.", exposition.Bit(status.Waking))
 	add("stuck", "1 while it cannot save or sign what is due, or lacks versions that members have.", exposition.Bit(status.Stuck != "" || status.Behind > 0))
-	add("cut_off", "1 while it drops nobody, since under half of the peers check in or it has dropped a third.", exposition.Bit(status.CutOff || status.NeedsWord))
+	add("cut_off", "1 while so many peers are missing that it will not drop them by itself.", exposition.Bit(status.CutOff || status.NeedsWord))
 	add("peers", "The size of the roster.", status.Peers)
 	add("silent_peers", "Those that have missed a check-in.", len(status.Silent))
 	add("absent_peers", "Those that it votes to drop.", absent)

@@ -24,7 +24,7 @@ type Status struct {
 	Voters       int    // the authorities, this one too, that were heard within an epoch and wait for nothing
 	CutOff       bool   // it hears too few peers to judge any absent
 	Crowded      bool   // it is closing connections, and so judges absent only those that it cannot dial
-	NeedsWord    bool   // it has dropped a third of the members, and drops no more without its operator's word
+	NeedsWord    bool   // more members are missing than it drops without its operator's word
 	Waking       bool   // it has not heard enough of the others since it started, and does not vote
 	Copied       bool   // nor are its files the ones that it left
 	LacksRecords bool   // so it votes on nobody's joining or returning
