@@ -19,22 +19,25 @@ import (
 // A frame is a zero byte, which begins none of the core's, and one of these.
 const (
 	greeting  byte = iota + 1 // asks for offers, now and whenever there is news
-	offering                  // whether the sender is whole; then signers, each with the edition that it has on disk
+	offering                  // the sender's wholeness; then signers, each with the edition that it has on disk
 	wanting                   // signers whose pleas the sender asks for
 	giving                    // one of those, and its plea unless the sender no longer has any
 	returning                 // the last plea that the receiver signed under an earlier id
+	piece                     // the next bytes of a plea, for a follower. The giving has its last
+	more                      // asks for what follows a piece
 )
 
 // Carries says whether a frame is for [Exchange.Receive].
 func Carries(frame []byte) bool { return len(frame) > 0 && frame[0] == 0 }
 
-// hearAll is for how long after a start a node waits for its other neighbours, once it is level with half. Those may have been away too.
-const hearAll = 2 * time.Second
-
 // An Exchange is not safe for concurrent use. Its times are by a clock that does not jump.
 type Exchange struct {
 	// Intact says that the node is not known to have lost any plea that it had, and Follows that it is no member. Its owner sets both at the start.
 	Intact, Follows bool
+	// Rebooted says that its disk may be a snapshot, Intact as it seems.
+	Rebooted bool
+	// Lot is a random number, by which followers ask different hosts first.
+	Lot uint
 	// Self is a member's id.
 	Self roster.ID
 	// Sound says that the node may deny items: enough others vouch for its list, or it has given up waiting for those who are away.
@@ -61,6 +64,8 @@ type Exchange struct {
 	halfSince time.Duration
 	// assured is set once the node has been shown to have all that was confirmed before its start. Giving up the wait does not show that.
 	assured bool
+	// resigned is set once it has given that wait up.
+	resigned bool
 }
 
 type link struct {
@@ -73,7 +78,7 @@ type link struct {
 func NewExchange(network *sig.Network, book *Book) *Exchange {
 	return &Exchange{
 		network: network, book: book, links: map[roster.ID]*link{}, served: map[roster.ID]allowance{},
-		intake: intake{own: map[Signer]allowance{}, askedAt: map[Signer]time.Duration{}}, behind: true,
+		intake: intake{own: map[Signer]allowance{}, searches: map[Signer]*search{}}, behind: true,
 	}
 }
 
@@ -138,6 +143,11 @@ func (x *Exchange) Receive(now time.Duration, from roster.ID, frame []byte) erro
 		return l.takeWants(r)
 	case giving:
 		return x.takePlea(now, &l.source, r)
+	case piece:
+		return x.takePiece(now, &l.source, r)
+	case more:
+		l.resume()
+		return r.End()
 	case returning:
 		return x.takeFormer(&l.source, r.Rest())
 	}
@@ -165,7 +175,7 @@ func (x *Exchange) Tick(now time.Duration, cutOff bool, send func(to roster.ID, 
 			l.oweAll()
 		}
 		x.serve(now, id, &l.client, reply)
-		x.fetch(now, &l.source, reply)
+		x.fetch(now, id, &l.source, reply)
 		if l.busy = false; len(l.queue) > 0 || len(l.wants) > 0 {
 			x.wake(id)
 		}
@@ -173,14 +183,12 @@ func (x *Exchange) Tick(now time.Duration, cutOff bool, send func(to roster.ID, 
 	if len(x.busy) > 1 { // Links take turns at being asked first.
 		x.busy = append(x.busy[1:], x.busy[0])
 	}
-	wasWhole := x.whole()
+	before := x.wholeness()
 	if x.cutOff = cutOff; x.behind || !x.assured {
-		level, vouched := x.level(now)
-		x.assured = x.assured || level && vouched && !cutOff
-		x.behind = x.behind && (!level || !vouched && !x.Sound || cutOff)
+		x.catchUp(now)
 	}
 	x.diskIsBehind = x.book.Waits(now - params.Lag)
-	if x.begun = x.begun || !x.behind; x.whole() != wasWhole {
+	if x.begun = x.begun || !x.behind; x.wholeness() != before {
 		x.wakeAll()
 	}
 }
@@ -200,37 +208,6 @@ func (x *Exchange) HeldByMost(p *Plea) bool {
 		}
 	}
 	return 2*holders > len(x.neighbours)+1
-}
-
-// whole says that the node has lost nothing, or has caught up since.
-func (x *Exchange) whole() bool { return x.Intact || x.assured }
-
-// level says whether the node has what half of its neighbours have, and whether so many of those are whole that one has whatever was [Exchange.HeldByMost].
-func (x *Exchange) level(now time.Duration) (isLevel, vouched bool) {
-	all, linked, level, whole := len(x.neighbours), 0, 0, 0
-	for _, id := range x.neighbours {
-		l := x.links[id]
-		if l == nil {
-			continue
-		}
-		if linked++; l.answered && l.owed == 0 {
-			if level++; l.saysWhole {
-				whole++
-			}
-		}
-	}
-	if 2*level < all {
-		x.halfSince = now
-		return false, false
-	}
-	isLevel = x.begun || level == linked || now >= x.halfSince+hearAll
-	if x.Follows { // It replaces the hosts that are missing.
-		return isLevel, 2*whole > all
-	}
-	if x.whole() {
-		whole++
-	}
-	return isLevel, 2*whole > all+1 || level == all
 }
 
 func appendOffer(b []byte, s Signer, e Edition) []byte {

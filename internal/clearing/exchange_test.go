@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
@@ -76,7 +75,7 @@ func offersPhantoms(w *town, n *resident) func(func(roster.ID, []byte)) {
 		if w.now%time.Second != 0 {
 			return
 		}
-		frame := newOffering(true)
+		frame := newOffering(whole)
 		for _, other := range w.nodes {
 			frame = appendOffer(frame, Signer{Member: other.id}, Edition{Roster: 1, Serial: 1<<60 + uint64(w.now)})
 		}
@@ -174,7 +173,7 @@ func TestANodeThatComesBackIsBehindUntilItHasTheClearings(t *testing.T) {
 		"wiped with a neighbour, beside liars who say that there is nothing": func(w *town, n *resident, meanwhile func()) {
 			meanwhile()
 			for _, liar := range w.corrupt() {
-				liar.say = func(frame []byte) []byte { return newOffering(true) }
+				liar.say = func(frame []byte) []byte { return newOffering(whole) }
 			}
 			w.wipe(w.nodes[3])
 			w.wipe(n)
@@ -240,7 +239,7 @@ func TestANeighbourThatGivesLessThanItOfferedIsLeftToRest(t *testing.T) {
 func TestALinksOffersAreBounded(t *testing.T) {
 	w := newTown(t, 4)
 	w.run(time.Second)
-	frame := newOffering(true)
+	frame := newOffering(whole)
 	for id := range roster.ID(2 * maxOffers) {
 		frame = appendOffer(frame, Signer{Member: id}, Edition{Roster: 9})
 	}
@@ -255,7 +254,7 @@ func TestAFollowerCanPutNothingIn(t *testing.T) {
 	n, p := w.nodes[0], rulestest.Must(w.member(1).Revise(nil, start, asks(day, "news")))
 	n.LinkUp(follower)
 	n.Tick(w.now, false, func(roster.ID, []byte) {})
-	for _, frame := range [][]byte{appendOffer(newOffering(true), p.Signer, p.Edition), append(p.Signer.appendTo([]byte{0, giving}), p.encoded...)} {
+	for _, frame := range [][]byte{appendOffer(newOffering(whole), p.Signer, p.Edition), append(p.Signer.appendTo([]byte{0, giving}), p.encoded...)} {
 		if err := n.Receive(w.now, follower, frame); err == nil || n.book.Plea(p.Signer) != nil {
 			t.Errorf("frame %d was taken", frame[1])
 		}
@@ -265,7 +264,7 @@ func TestAFollowerCanPutNothingIn(t *testing.T) {
 func FuzzReceive(f *testing.F) {
 	r := newRealm(4)
 	p, voices := rulestest.Must(r.member(1).Revise(nil, start, asks(day, "news"))), r.voices()
-	offer := appendOffer(newOffering(true), p.Signer, p.Edition)
+	offer := appendOffer(newOffering(whole), p.Signer, p.Edition)
 	f.Add(offer[1:])
 	f.Add(p.Signer.appendTo([]byte{wanting}))
 	f.Add(append(p.Signer.appendTo([]byte{giving}), p.encoded...))
@@ -320,9 +319,6 @@ func BenchmarkIdleTick(b *testing.B) {
 
 // Each plea takes two seconds to reach one node, as a large one does on the line that a host's followers share.
 func TestAPleaThatIsSlowToComeIsNotFetchedFromEveryNeighbour(t *testing.T) {
-	if knownbug.Open(t, "C10", `neighbours sent it the same plea`) {
-		return
-	}
 	w := newTown(t, 13)
 	n := w.nodes[12]
 	w.disconnect(n)

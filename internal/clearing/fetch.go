@@ -7,6 +7,7 @@ import (
 	"maps"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -15,8 +16,6 @@ const (
 	maxOffers = 4 * maxVoices
 	// tickOffers of each link's are looked at in a tick, and pleas of so many shares in all are asked for.
 	tickOffers, tickShares = 64, 32
-	// patience is for how long only one neighbour is asked for a plea. Then all are that offer it.
-	patience = 500 * time.Millisecond
 	// rest is for how long a neighbour is asked for nothing, after it has given less than it offered.
 	rest = 10 * time.Second
 	// maxDebt bounds the wait for the common allowance.
@@ -30,9 +29,9 @@ var commonPace = pace{perSecond: 32 << 10, burst: 2 << 20}
 
 // intake keeps liars who change their pleas without end from making a node fetch without end.
 type intake struct {
-	own     map[Signer]allowance
-	common  allowance
-	askedAt map[Signer]time.Duration
+	own      map[Signer]allowance
+	common   allowance
+	searches map[Signer]*search
 	// room is the shares that this tick may still ask for.
 	room int
 }
@@ -43,7 +42,7 @@ func ownPace(v *Voices, s Signer) pace {
 
 func (in *intake) forget(now time.Duration) {
 	maps.DeleteFunc(in.own, func(_ Signer, a allowance) bool { return a.whole(now) })
-	maps.DeleteFunc(in.askedAt, func(_ Signer, at time.Duration) bool { return now > at+rest })
+	maps.DeleteFunc(in.searches, func(_ Signer, s *search) bool { return now > s.waitsFrom+rest })
 }
 
 func (in *intake) chargeCommon(now time.Duration, plea []byte) {
@@ -52,7 +51,11 @@ func (in *intake) chargeCommon(now time.Duration, plea []byte) {
 
 // source is a link as one that we take pleas from.
 type source struct {
-	greeted, answered, saysWhole, gaveFormer bool
+	greeted, answered, gaveFormer bool
+	says                          byte // of its wholeness
+	// pieces is the start of the plea that it is giving.
+	pieces     []byte
+	awaitsMore bool
 	// has is what it says that it has on disk, of each signer that is heard.
 	has    map[Signer]Edition
 	offers map[Signer]offer
@@ -93,8 +96,8 @@ func (x *Exchange) takeOffers(s *source, r *wire.Reader) error {
 	if !s.greeted {
 		return errUncalledFor
 	}
-	missed := !s.saysWhole || x.cutOff // Until it is whole, what it offers may be old.
-	s.saysWhole = r.Byte() == 1
+	missed := s.says != whole || x.cutOff // Until it is whole, what it offers may be old.
+	s.says = r.Byte()
 	if !s.answered {
 		s.answered, s.offers, s.awaited, s.has = true, map[Signer]offer{}, map[Signer]Edition{}, map[Signer]Edition{}
 	}
@@ -122,7 +125,11 @@ func (x *Exchange) takeOffers(s *source, r *wire.Reader) error {
 }
 
 // fetch asks a link for some of what it has offered, once it has given all that it was last asked for. So a silent liar is asked only once.
-func (x *Exchange) fetch(now time.Duration, s *source, send func([]byte)) {
+func (x *Exchange) fetch(now time.Duration, id roster.ID, s *source, send func([]byte)) {
+	if s.awaitsMore {
+		s.awaitsMore = false
+		send([]byte{0, more})
+	}
 	voices, free := x.book.Voices(), len(s.awaited) == 0 && now >= s.restUntil
 	frame := []byte{0, wanting}
 	for range min(len(s.queue), tickOffers) {
@@ -138,7 +145,7 @@ func (x *Exchange) fetch(now time.Duration, s *source, send func([]byte)) {
 			o.owed = Edition{}
 			s.set(signer, o)
 		}
-		if free && heard && !early && o.latest.After(x.book.fetched(signer).Edition) && len(s.awaited) < maxWants && x.mayAsk(now, voices, signer, o) {
+		if free && heard && !early && o.latest.After(x.book.fetched(signer).Edition) && len(s.awaited) < maxWants && x.mayAsk(now, id, voices, signer, o) {
 			s.awaited[signer], frame = o.latest, signer.appendTo(frame)
 		} else {
 			s.queue = append(s.queue, signer)
@@ -150,18 +157,31 @@ func (x *Exchange) fetch(now time.Duration, s *source, send func([]byte)) {
 }
 
 // mayAsk says whether a plea is to be asked for now, and if so notes that it is.
-func (x *Exchange) mayAsk(now time.Duration, voices *Voices, signer Signer, o offer) bool {
+func (x *Exchange) mayAsk(now time.Duration, id roster.ID, voices *Voices, signer Signer, o offer) bool {
 	in := &x.intake
 	catchingUp := x.behind && !x.cutOff && now < x.halfSince+hearAll && o.owed != Edition{}
 	paid := catchingUp || in.own[signer].open(now, ownPace(voices, signer)) || in.common.open(now, commonPace)
-	at, asked := in.askedAt[signer]
-	if !paid || in.room <= 0 || asked && now < at+patience {
+	search := in.search(now, signer)
+	if !paid || in.room <= 0 || !search.isDue(now, x.prefers(id)) {
 		return false
 	}
-	if in.room -= signer.shares(); !asked {
-		in.askedAt[signer] = now
-	}
+	in.room -= signer.shares()
+	search.noteAsked(now)
 	return true
+}
+
+func (x *Exchange) takePiece(now time.Duration, s *source, r *wire.Reader) error {
+	signer, part := readSigner(r), r.Rest()
+	if _, awaited := s.awaited[signer]; r.Err() != nil || !awaited || len(s.pieces)+len(part) > MaxPleaBytes {
+		return errUncalledFor
+	}
+	s.pieces, s.awaitsMore = append(s.pieces, part...), true
+	for signer := range s.awaited {
+		if search := x.intake.searches[signer]; search != nil && x.Follows {
+			search.notePiece(now)
+		}
+	}
+	return nil
 }
 
 func (x *Exchange) takePlea(now time.Duration, s *source, r *wire.Reader) error {
@@ -174,8 +194,8 @@ func (x *Exchange) takePlea(now time.Duration, s *source, r *wire.Reader) error 
 	delete(s.awaited, signer)
 	o := s.offers[signer]
 	s.set(signer, offer{})
-	err := x.put(now, signer, offered, r.Rest())
-	if err != nil {
+	err := x.put(now, signer, offered, append(s.pieces, r.Rest()...))
+	if s.pieces = nil; err != nil {
 		s.restUntil = now + rest
 	} else if got := x.book.fetched(signer).Edition; o.owed != (Edition{}) && got.After(x.book.edition(signer)) { // It is owed until it is saved.
 		s.set(signer, offer{got, got})
@@ -203,7 +223,7 @@ func (x *Exchange) put(now time.Duration, signer Signer, offered Edition, encode
 	} else if err != nil {
 		return err
 	}
-	delete(in.askedAt, signer)
+	delete(in.searches, signer)
 	if own := ownPace(x.book.Voices(), signer); in.own[signer].open(now, own) {
 		in.own[signer] = in.own[signer].after(now, own, encoded)
 	} else {

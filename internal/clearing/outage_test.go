@@ -64,17 +64,31 @@ func TestWhatEndsTheWaitAfterAnOutage(t *testing.T) {
 
 // Every disk that has the pleas is away for longer than the list waits.
 func TestEmptyDisksVouchForNothingHoweverLongTheRestAreAway(t *testing.T) {
-	if knownbug.Open(t, "C3", `answers without the clearing`) {
-		return
-	}
 	loseAClearing(t, func(n *resident) { n.Sound = true })
 }
 
 func TestSnapshotsDoNotVouchForEachOthersClearings(t *testing.T) {
+	loseAClearing(t, func(n *resident) { n.Intact, n.Rebooted = true, true })
+}
+
+func TestAPowerCutWhileAThirdAreSilentHoldsNoAnswerBack(t *testing.T) {
+	for _, members := range []int{4, 7, 100, 300} {
+		w := newTown(t, members)
+		for _, n := range w.nodes {
+			n.Rebooted = true
+		}
+		for _, n := range w.corrupt() {
+			attacks["silent"](w, n)
+		}
+		w.await("news", false, 3*time.Second)
+	}
+}
+
+func TestSnapshotsVouchForNothingHoweverLongTheRestAreAway(t *testing.T) {
 	if knownbug.Open(t, "P66", `answers without the clearing`) {
 		return
 	}
-	loseAClearing(t, func(n *resident) { n.Intact = true })
+	loseAClearing(t, func(n *resident) { n.Intact, n.Rebooted, n.Sound = true, true, true })
 }
 
 // Four of seven start with no pleas, while the askers are away.

@@ -106,27 +106,38 @@ func TestANewcomersPleaSpreadsBeforeItIsAnybodysNeighbour(t *testing.T) {
 	w.await("news", true, 2*time.Second)
 }
 
-func TestAMemberThatReturnsIsHandedItsLastPlea(t *testing.T) { leaveAndReturn(t, func(*town) {}) }
+func TestAMemberThatReturnsIsHandedItsLastPlea(t *testing.T) {
+	leaveAndReturn(t, newTown(t, 5), 0, func(*town) {})
+}
 
 func TestAMemberThatReturnsIsHandedItsLastPleaThoughDisksWereReplacedInTurn(t *testing.T) {
+	leaveAndReturn(t, newTown(t, 5), 0, replaceDisks)
+	leaveAndReturn(t, newTown(t, 5, func(s *roster.Sizes) { s.Window.Seconds = 3600 }), roster.Kept, replaceDisks)
+}
+
+func TestAMemberThatNoRosterNamesAnyMoreIsHandedItsLastPlea(t *testing.T) {
 	if knownbug.Open(t, "B3", `it may sign: true; it has been handed <nil>`) {
 		return
 	}
-	leaveAndReturn(t, func(w *town) {
-		for _, n := range w.nodes[:4] {
-			n.neighbours = slices.DeleteFunc(slices.Clone(n.neighbours), func(id roster.ID) bool { return id == 4 })
-			w.wipe(n)
-			w.run(10 * time.Second)
-		}
-	})
+	leaveAndReturn(t, newTown(t, 5), roster.Kept, replaceDisks)
 }
 
-func leaveAndReturn(t *testing.T, meanwhile func(*town)) {
-	w := newTown(t, 5)
+func replaceDisks(w *town) {
+	for _, n := range w.nodes[:4] {
+		n.neighbours = slices.DeleteFunc(slices.Clone(n.neighbours), func(id roster.ID) bool { return id == 4 })
+		w.wipe(n)
+		w.run(10 * time.Second)
+	}
+}
+
+func leaveAndReturn(t *testing.T, w *town, versionsAway int, meanwhile func(*town)) {
 	last := plead(t, w.nodes[4].book, w.member(4), asks(day, "news"))
 	w.run(time.Second)
 	w.disconnect(w.nodes[4])
 	w.next(func(d *roster.Draft) { rulestest.Must(0, d.Leave(4)) })
+	for range versionsAway {
+		w.next()
+	}
 	w.next(func(d *roster.Draft) { d.Join(last.Key, w.net.VoteKey(w.Key(4)), "back.invalid:7400") })
 	for _, n := range w.nodes {
 		n.book.SetVoices(w.voices())

@@ -115,8 +115,8 @@ type letter struct {
 	frame []byte
 }
 
-func newTown(t testing.TB, members int) *town {
-	w := &town{realm: newRealm(members), t: t}
+func newTown(t testing.TB, members int, sizes ...func(*roster.Sizes)) *town {
+	w := &town{realm: realmOf(rulestest.New(members, sizes...)), t: t}
 	layout, voices := overlay.New(w.net.ID, w.Roster), w.voices()
 	for _, id := range w.Roster.IDs() {
 		w.nodes = append(w.nodes, &resident{id: id, neighbours: layout.Neighbours(id), Exchange: NewExchange(w.net, NewBook(voices, start))})

@@ -28,8 +28,11 @@ type Voices struct {
 	Needed Count
 
 	rosters *roster.Chain
+	members int
 	// heard has the signers of the versions around it too, so that a change of roster finds their pleas in place. Those that count are true.
 	heard map[Signer]bool
+	// departed has the last keys of members that have gone, and are heard only so that they can be handed their pleas if they return.
+	departed map[Signer]sig.PublicKey
 	// councils has the earlier sets of authorities, and goneIn the first version without each former one. mayLie is how many present ones may.
 	councils []council
 	goneIn   map[Signer]uint64
@@ -108,6 +111,7 @@ func (v *Voices) hearCouncils(g *genesis.Genesis) {
 func NewVoices(g *genesis.Genesis, rosters *roster.Chain, inForce *roster.Roster) *Voices {
 	v := &Voices{
 		Version: inForce.Version, Needed: Count{membersNeeded(inForce.Len()), inForce.PolicyUnder(g).Quorum},
+		members: inForce.Len(), departed: map[Signer]sig.PublicKey{},
 		rosters: rosters, heard: map[Signer]bool{}, goneIn: map[Signer]uint64{}, mayLie: rules.MayLie(len(inForce.PolicyUnder(g).Authorities)),
 	}
 	for _, r := range rosters.Versions() {
@@ -123,7 +127,30 @@ func NewVoices(g *genesis.Genesis, rosters *roster.Chain, inForce *roster.Roster
 		}
 	}
 	v.hearCouncils(g)
+	v.hearDeparted()
 	return v
+}
+
+// hearDeparted notes the latest members to have gone, as far as the rosters still name their keys, where every member has a voice.
+func (v *Voices) hearDeparted() {
+	hear := func(id roster.ID, key sig.PublicKey) {
+		s := Signer{Member: id}
+		if _, stays := v.keyOf(id); !stays && !v.Hears(s) && len(v.departed) < maxVoices {
+			v.heard[s], v.departed[s] = false, key
+		}
+	}
+	for _, r := range slices.Backward(v.rosters.Versions()) {
+		if r.Len() > maxVoices {
+			return
+		}
+		for _, id := range r.IDs() {
+			key, _ := r.Key(id)
+			hear(id, key)
+		}
+		for _, f := range slices.Backward(r.Former) {
+			hear(f.ID, f.Key)
+		}
+	}
 }
 
 // membersNeeded is one more than may lie. Of a sample, it is six standard deviations more: liars fill that once in 10^9 versions.
@@ -168,7 +195,9 @@ func (v *Voices) Check(p *Plea) error {
 		return fmt.Errorf("the plea of %v is under roster %d, and the latest here is %d", p.Signer, p.Edition.Roster, v.latest())
 	}
 	key, named := p.Signer.Authority, true
-	if !p.Signer.IsAuthority() { // A plea outlasts the versions that are kept, as long as its key does.
+	if last, departed := v.departed[p.Signer]; departed {
+		key = last
+	} else if !p.Signer.IsAuthority() { // A plea outlasts the versions that are kept, as long as its key does.
 		key, named = v.rosters.Version(max(p.Edition.Roster, v.rosters.Oldest().Version)).Key(p.Signer.Member)
 	}
 	if !named || key != p.Key {

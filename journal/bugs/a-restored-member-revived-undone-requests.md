@@ -8,10 +8,12 @@
 
 **Fix.** They keep it, uncounted, and hand it back before their first offers. The member signs only after those.
 
-**What remains.** Such pleas are not spread, so they are lost once all of the member's neighbours have lost their disks. Beyond 1,024 members, nobody keeps the plea of one that is not drawn.
+**Such pleas were not spread,** so they were lost once all of the member's neighbours had lost their disks, even in turn. They now travel as any other does, while a kept roster names the key. With a window that is until 1,024 more keys have gone.
 
-**Tests.** `TestAMemberThatReturnsIsHandedItsLastPlea`, `TestOthersPleasCountUntilTheyHaveNoVoiceAndAreKeptForTheirReturn`.
+**What remains.** With no window it is for eight versions, and beyond 1,024 members not at all. To take a plea whose key no roster names would let liars fill that room with made-up members.
 
-**Cost.** A new frame, and up to 8 MiB of memory and disk.
+**Tests.** `TestAMemberThatReturnsIsHandedItsLastPlea`, `TestAMemberThatReturnsIsHandedItsLastPleaThoughDisksWereReplacedInTurn`, `TestOthersPleasCountUntilTheyHaveNoVoiceAndAreKeptForTheirReturn`.
 
-**Expected to fail,** for what remains: `TestAMemberThatReturnsIsHandedItsLastPleaThoughDisksWereReplacedInTurn`.
+**Cost.** A new frame, and up to 40 MiB of pleas in memory and on disk.
+
+**Expected to fail,** for what remains: `TestAMemberThatNoRosterNamesAnyMoreIsHandedItsLastPlea`.

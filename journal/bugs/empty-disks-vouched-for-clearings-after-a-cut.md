@@ -8,10 +8,8 @@
 
 **Fix.** Every catching up does. The whole nodes, itself included, must be a majority, so that they meet the majority that confirmed a plea.
 
-**What remains.** The wait still ends when the list's doubt does, after four epochs. If every disk with a plea is away for longer, the others score that message until one returns.
+**The wait still ended** when the list's doubt did, after four epochs, however many were away. It now ends so only if at most 38% are: answers are owed while that many lie or are down. A follower cannot count who is away, so members say when they have given up, and it follows half of its hosts. What is left is [P66](empty-disks-vouched-for-each-others-clearings.md).
 
-**Tests.** `TestEmptyDisksVouchForNothingAfterACut`.
+**Tests.** `TestEmptyDisksVouchForNothingAfterACut`, `TestEmptyDisksVouchForNothingHoweverLongTheRestAreAway`.
 
-**Cost.** It takes a majority where it took over a third, so more nodes wait after an outage in which disks were lost.
-
-**Expected to fail,** for what remains: `TestEmptyDisksVouchForNothingHoweverLongTheRestAreAway`.
+**Cost.** It takes a majority where it took over a third, so more nodes wait after an outage in which disks were lost. If over 38% then stay away, they wait until those return or are dropped.

@@ -13,6 +13,10 @@ Heads do not help, since an unsound node still flags. The list had the same faul
 A loss is noted in `data/` until the node has caught up, so a second start does not hide it.
 
 **Not done:** taking every start for a loss, as heads do. An unsound node only stops denying, but one without its clearings must stop flagging.
-Every power cut after which one member stays away would then stop all listing for four epochs. So a snapshot that the mark cannot notice passes for whole.
+Every power cut after which one member stays away would then stop all listing for four epochs.
 
-**Expected to fail,** for that: `TestSnapshotsDoNotVouchForEachOthersClearings`.
+**Snapshots.** A node can tell a reboot from a restart, as it does for its reports. After one it is not whole while over 38% are away, when no listing is owed anyway (`TestSnapshotsDoNotVouchForEachOthersClearings`, `TestAPowerCutWhileAThirdAreSilentHoldsNoAnswerBack`). So three of five that come back from a power cut flag nothing for four epochs, or until a fourth does.
+
+**What remains.** With fewer away, or after those epochs, snapshots still vouch for each other. They look just like a power cut beside silent liars.
+
+**Expected to fail,** for that: `TestSnapshotsVouchForNothingHoweverLongTheRestAreAway`.

@@ -1,4 +1,4 @@
-# One `clear` by a busy authority makes every follower stale (C10): open
+# One `clear` by a busy authority makes every follower stale (C10)
 
 **Found by** a model that tested the API, followers, gateways and clearing, and had not written them.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Each change is a whole plea, here of 170 kB. After half a second a node asks every link that offers it. A host's guests share 1 MiB/s, and heartbeats wait behind the copies.
 
-**Not tried.** Ask one more host at a time, and wait longer for a large plea. Send it in pieces, behind heartbeats.
+**Fix.** A host sends a follower 12 KiB, and then waits to be asked for more, so no heartbeat waits behind more than that for each guest. A node asks one more neighbour at a time, and a follower asks none while pieces keep coming, for up to 4 s. Followers first ask a host that they have drawn by lot: otherwise all would ask the one that has the plea first.
 
-**Expected to fail:** `TestAPleaThatIsSlowToComeIsNotFetchedFromEveryNeighbour` (internal/clearing). It shows the copies, and not the staleness that follows from them.
+**Tests.** `TestAPleaThatIsSlowToComeIsNotFetchedFromEveryNeighbour`, `TestALargePleaHoldsUpNoFollowersHeartbeats` (internal/clearing).
+
+**Cost.** Two new frames. A liar that is asked first holds a plea up for 1 s, where it was 0.5 s, and a lying host that sends pieces slowly for 5 s. A follower needs a round trip for each piece.

@@ -125,9 +125,11 @@ func TestARequestThatCannotBeSavedIsRefusedAndNotSpread(t *testing.T) {
 
 func TestOthersPleasCountUntilTheyHaveNoVoiceAndAreKeptForTheirReturn(t *testing.T) {
 	m, other := newMember(t, 5), clearing.Signer{Member: 1}
-	m.must(m.Submit(rulestest.Must(clearing.Author{Network: m.network, Signer: other, Key: m.Key(1), Roster: 1}.Revise(nil, rulestest.Start)).Bytes()))
+	key := make([]byte, 20)
+	request := rulestest.Must(clearing.NewChange([][]byte{key}, "", rulestest.Start, time.Hour, false))
+	m.must(m.Submit(rulestest.Must(clearing.Author{Network: m.network, Signer: other, Key: m.Key(1), Roster: 1}.Revise(nil, rulestest.Start, request)).Bytes()))
 	m.must(os.WriteFile(filepath.Join(m.copiesDir(), "member-2.v1"), []byte("rot"), 0o600))
-	if m.start(); m.book.Plea(other) == nil {
+	if m.start(); m.book.Account(string(key)).Asking.Members != 1 {
 		t.Fatal("it is lost")
 	}
 	m.next(func(d *roster.Draft) { _ = d.Leave(1) })
@@ -136,7 +138,7 @@ func TestOthersPleasCountUntilTheyHaveNoVoiceAndAreKeptForTheirReturn(t *testing
 	if left, err := os.ReadDir(m.copiesDir()); len(left) != 1 || err != nil {
 		t.Errorf("%v are left (%v)", left, err)
 	}
-	if m.start(); m.book.Plea(other) != nil {
+	if m.start(); len(m.book.Account(string(key)).Askers) > 0 {
 		t.Error("it still counts")
 	}
 	var back roster.ID
