@@ -103,3 +103,12 @@ func verifyOverdue(w *rulestest.Network, changes ...func(*roster.Draft)) error {
 	_, err := verify.New(w.Genesis, chain, w.Genesis.StartOf(16)).File(rulestest.Must(json.Marshal(file)))
 	return err
 }
+
+// Version 2 reached every member in time. Whoever has bought eight of the forty has them sign as a jury of version 1.
+func TestAReseedEndsTheOldJuriesAtOnce(t *testing.T) {
+	if knownbug.Open(t, "U12", `jurors of epoch 15 signed that`) {
+		return
+	}
+	first, _ := versions()
+	expect(t, "a forgery", certificate(first, secondFrom+5, 8), "cannot sign for epoch")
+}

@@ -10,6 +10,8 @@
 
 **What it broke (J21, J22).** A model that tested this fix found that a vote for a size was judged against the backup's version. So one for the size in force was set aside, and a withdrawn one kept. It is now judged when the copy wakes. A backup from before a vote still lacks it.
 
-**Tests.** `TestARestoredVoteForASizeIsJudgedByTheLatestVersion`, `TestARestoredAuthorityCarriesNoVoteThatHasEnded`, `TestTheBallotOfASilentAuthorityLapses`, `TestAVotedSizeStandsUntilItIsWithdrawn`, `TestNobodyIsAdmittedWhileARecordIsMissing` (internal/authority/service).
+**A restore before the next version (J42)** still kept a withdrawn vote for a size, as another tester of the fix found: no version had yet shown the withdrawal. A vote that is withdrawn or replaced is now named in the machine's memory, and set aside if it comes back.
 
-**Cost.** A moved authority's waiting votes must be given again. Authorities of this release and of earlier ones do not count each other's ballots. A snapshot that passes for the original can still bring back a vote that was withdrawn and never carried.
+**Tests.** `TestARestoreBeforeTheNextVersionBringsBackNoWithdrawnVote`, `TestASnapshotBringsBackNoWithdrawnVote`, `TestARestoredVoteForASizeIsJudgedByTheLatestVersion`, `TestARestoredAuthorityCarriesNoVoteThatHasEnded`, `TestTheBallotOfASilentAuthorityLapses`, `TestAVotedSizeStandsUntilItIsWithdrawn`, `TestNobodyIsAdmittedWhileARecordIsMissing` (internal/authority/service).
+
+**Cost.** A moved authority's waiting votes must be given again. Authorities of this release and of earlier ones do not count each other's ballots. After a reboot, a snapshot can still bring back a withdrawn vote (`TestARebootFromASnapshotBringsBackNoWithdrawnVote`, expected to fail). Setting votes aside at every reboot would lose true ones.

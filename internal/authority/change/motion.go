@@ -27,15 +27,45 @@ func (b *Base) CheckMotion(c Change) error {
 	case Expel:
 		return b.Check(c)
 	case SetThresholds, SetSize:
-		_, err := b.sizing(b.Roster.Len()).with(c)
-		if err == nil && !c.Stands() && b.Has(c) {
-			err = errNoDifference(c)
+		s, err := b.sizing(b.Roster.Len()).with(c)
+		switch {
+		case err != nil:
+			return err
+		case !c.Stands() && b.Has(c):
+			return errNoDifference(c)
+		case c.Stands() && !b.Has(c):
+			return b.checkKeepsWindow(s)
 		}
-		return err
+		return nil
 	default:
 		_, err := amend(b.Policy, c)
 		return err
 	}
+}
+
+// checkKeepsWindow refuses sizes under which saved reports would expire early.
+func (b *Base) checkKeepsWindow(s sizing) error {
+	sizes, err := s.Sizes(s.peers)
+	held := b.Roster.Sizes
+	if fits := sizes.LongestWindow(s.peers); err == nil && fits < min(held.Window.Chosen(), held.LongestWindow(s.peers)) && held.Window.Chosen() > b.Genesis.Epoch {
+		return fmt.Errorf("that would cut the counting window, and drop saved reports; if you mean it, first vote for `window %s`", roster.FormatWindow(max(fits, b.Genesis.Epoch)))
+	}
+	return err
+}
+
+// StandingVotes returns the votes by which a later version would have this one's sizes.
+func (b *Base) StandingVotes() (votes []Change) {
+	s, held := b.sizing(b.Roster.Len()), b.Roster.Sizes
+	for i, f := range held.Fields() { // Those that follow from others come after them.
+		c := Change{Kind: SetSize, Size: f.Name, Number: *f.Value}
+		if sizes, err := s.Sizes(s.peers); err != nil || *sizes.Fields()[i].Value == c.Number {
+			continue
+		}
+		if next, err := s.with(c); err == nil {
+			s, votes = next, append(votes, c)
+		}
+	}
+	return votes
 }
 
 func errNoDifference(c Change) error { return fmt.Errorf("to %v would change nothing", c) }

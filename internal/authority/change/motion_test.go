@@ -39,3 +39,18 @@ func TestAWindowOutlastsItsVote(t *testing.T) {
 		t.Errorf("two versions on, the window is %+v, the former keys are %v, and the vote gives %v", r.Sizes.Window, r.Former, w.CheckMotion(day))
 	}
 }
+
+func TestNoVoteForAnotherSizeCutsTheWindow(t *testing.T) {
+	w := authoritytest.New(t, 1, 50)
+	size := func(name string, n int) change.Change {
+		return change.Change{Kind: change.SetSize, Size: name, Number: n}
+	}
+	outcome, err := w.Count(change.Bundle([]change.Ballot{w.Sign(w.Authorities[0], change.Ballot{Changes: []change.Change{size("window", 4*86400)}})}))
+	authoritytest.Check(t, err)
+	windowed := change.NewBase(w.Genesis, w.Network, outcome.Draft)
+	for _, c := range []change.Change{size("hops", 2), size("sample", 30), size("committee_size", 25)} {
+		if w.CheckMotion(c) != nil || windowed.CheckMotion(c) == nil {
+			t.Errorf("to %v gives %v, and under a window %v", c, w.CheckMotion(c), windowed.CheckMotion(c))
+		}
+	}
+}

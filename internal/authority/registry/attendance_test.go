@@ -186,3 +186,13 @@ func TestTheOperatorsWordCoversOnlyThoseWhoStayAway(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaveThatCannotBeGrantedIsRefused(t *testing.T) {
+	for peers, granted := range map[int]bool{2: false, 3: true} {
+		w, r := authoritytest.New(t, 1, peers), registry.New(1)
+		r.Follow(w.Base, w.Genesis.Start)
+		if err := r.Screen(change.Change{Kind: change.Leave, Key: authoritytest.Card(0).Key}, w.Genesis.Start); (err == nil) != granted {
+			t.Errorf("among %d: %v", peers, err)
+		}
+	}
+}

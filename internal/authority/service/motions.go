@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -26,6 +28,8 @@ type motion struct {
 	change.Change
 	// Version was the latest when it was given.
 	Version uint64 `json:"version,omitempty"`
+	// Given tells it from the same vote, given again after it has ended.
+	Given time.Time `json:"given,omitzero"`
 	// Copy is the folder's copyName, if that was already a copy when the vote was given.
 	Copy string `json:"copy,omitempty"`
 }
@@ -46,7 +50,7 @@ func Vote(dir string, c change.Change) error {
 	if err != nil {
 		return err
 	}
-	m := motion{Change: c, Version: chain.Latest().Version}
+	m := motion{Change: c, Version: chain.Latest().Version, Given: time.Now().UTC()}
 	keys, err := home.ReadKeys(dir)
 	if err != nil {
 		return err
@@ -59,11 +63,34 @@ func Vote(dir string, c change.Change) error {
 		m.Copy = copyName(w)
 	}
 	_ = os.Remove(MotionPath(dir, c) + asideSuffix) // There is seldom one.
+	var last motion
+	if found, _ := load(MotionPath(dir, c), &last); found && last.Change == c {
+		m.Given = last.Given
+	} else {
+		noteEnded(MotionPath(dir, c))
+	}
 	return save(MotionPath(dir, c), m)
+}
+
+// maxEndedBytes has room for the names of 60 votes.
+const maxEndedBytes = 1 << 10
+
+func (m motion) name() string {
+	return fmt.Sprintf("%.8x ", sha256.Sum256(encode(motion{Change: m.Change, Given: m.Given})))
+}
+
+// noteEnded adds the vote in a file, if there is one, to a memo that no backup or snapshot turns back.
+func noteEnded(path string) {
+	var m motion
+	if found, _ := load(path, &m); found { // A damaged one has no name.
+		ended := m.name() + readMemo(filepath.Dir(path))
+		writeMemo(filepath.Dir(path), ended[:min(len(ended), maxEndedBytes)])
+	}
 }
 
 // Withdraw takes a vote back, whether or not it has been set aside.
 func Withdraw(dir string, c change.Change) error {
+	noteEnded(MotionPath(dir, c))
 	err := os.Remove(MotionPath(dir, c))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = os.Remove(MotionPath(dir, c) + asideSuffix)
@@ -103,10 +130,10 @@ type watch struct {
 
 // setOldMotionsAside does so with each vote that may have ended while the service did not see it.
 func (s *service) setOldMotionsAside() error {
-	if s.watched.copied || s.base.Roster.Version > s.watched.version+1 {
+	if ended := readMemo(filepath.Join(s.Dir, motionsDir)); ended != "" || s.watched.copied || s.base.Roster.Version > s.watched.version+1 {
 		motions, _ := readMotions(s.Dir, "") // The caller reads them again.
 		for _, m := range motions {
-			if !s.mayHaveEnded(m) {
+			if !s.mayHaveEnded(m) && !strings.Contains(ended, m.name()) {
 				continue
 			}
 			path := MotionPath(s.Dir, m.Change)
@@ -169,6 +196,17 @@ func (s *service) motions() (standing []change.Change, failure error) {
 		}
 	}
 	return standing, failure
+}
+
+// inheritSizes has an authority that has just been added vote for the sizes in force. They would lapse if it raised the quorum.
+func (s *service) inheritSizes() (err error) {
+	for _, c := range s.base.StandingVotes() {
+		if path := MotionPath(s.Dir, c); !exists(path) {
+			s.log.Info("votes for a size that is in force, until that is withdrawn", "vote", c.String())
+			err = errors.Join(err, save(path, motion{Change: c, Version: s.base.Roster.Version}))
+		}
+	}
+	return err
 }
 
 // followPeer returns a vote to expel under the key that the peer has now, and any other vote as it is.

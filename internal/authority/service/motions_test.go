@@ -9,6 +9,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/remote"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -234,5 +235,72 @@ func TestARestoredVoteForASizeIsJudgedByTheLatestVersion(t *testing.T) {
 		if m.carry(size("daily_mail", 8000), copied); copied.base.Has(wanted) == withdrawn {
 			t.Errorf("withdrawn: %v; the size is %d", withdrawn, copied.Roster(0).Sizes.PlannedMail)
 		}
+	}
+}
+
+func TestARestoreBeforeTheNextVersionBringsBackNoWithdrawnVote(t *testing.T) {
+	t.Parallel()
+	m, wanted := newMeeting(t, 1), size("planned_mail", 28)
+	s := m.open(0)
+	m.carry(wanted, s)
+	restore := backUp(t, s.Dir)
+	check(t, Withdraw(s.Dir, wanted))
+	restore()
+	s = m.open(0)
+	check(t, Resume(s.Dir))
+	if m.carry(size("daily_mail", 8000), s); s.base.Has(wanted) {
+		t.Fatal("the size stands")
+	}
+	if m.carry(wanted, s); !s.base.Has(wanted) {
+		t.Error("the vote cannot be given again")
+	}
+}
+
+func TestASnapshotBringsBackNoWithdrawnVote(t *testing.T) {
+	t.Parallel()
+	withdrawAndTurnBack(t, func(string) {})
+}
+
+func TestARebootFromASnapshotBringsBackNoWithdrawnVote(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "B2", `it votes to`) {
+		return
+	}
+	withdrawAndTurnBack(t, dropMemo)
+}
+
+func withdrawAndTurnBack(t *testing.T, toMemo func(dir string)) {
+	m, unwanted := newMeeting(t, 4), size("daily_mail", 8000)
+	dir := m.folder(0)
+	m.poll(m.open(0))
+	check(t, Vote(dir, unwanted))
+	snapshot, err := os.ReadFile(MotionPath(dir, unwanted))
+	check(t, err)
+	check(t, Withdraw(dir, unwanted))
+	check(t, os.WriteFile(MotionPath(dir, unwanted), snapshot, 0o600))
+	toMemo(dir)
+	toMemo(filepath.Join(dir, motionsDir))
+	if standing, _ := m.open(0).motions(); len(standing) > 0 {
+		t.Errorf("it votes to %v", standing)
+	}
+}
+
+// Two authorities must both vote for a change.
+func TestAVotedSizeOutlastsANewAuthority(t *testing.T) {
+	t.Parallel()
+	m, wanted := &meeting{newHall(t, 1, 2, 5*time.Minute), time.Now()}, size("planned_mail", 28)
+	m.configure(0)
+	m.configure(1)
+	founder, added := m.open(0), m.open(1)
+	m.carry(wanted, founder)
+	m.carry(change.Change{Kind: change.AddAuthority, Key: added.key.Public()}, founder)
+	check(t, added.Merge(founder.Chain()))
+	check(t, Resume(added.Dir))
+	if m.carry(size("daily_mail", 7000), founder, added); !founder.base.Has(wanted) {
+		t.Fatal("it lapses, though nobody has withdrawn a vote")
+	}
+	check(t, Withdraw(added.Dir, wanted))
+	if m.carry(size("daily_mail", 8000), founder, m.open(1)); founder.base.Has(wanted) {
+		t.Error("the new authority cannot withdraw its vote")
 	}
 }

@@ -1,0 +1,11 @@
+# Old keys keep some power (U12): open
+
+**Found by** a model that read the journal and the security notes for what the known issues lack.
+
+**How it shows.** By reading, and in a test. A version's juries may sign for twelve epochs into the next, so a reseed does not at once stop an attacker who has bought one. And a quorum of former authorities can sign another history from their time on.
+
+**Why the first stays.** Honest jurors sign the same bytes if the reseed reaches them late, and what they listed must stand. Twelve epochs were already [too few](a-cut-off-authority-acted-alone.md) for that. Expelling the bought members does stop them at once.
+
+**The second** needs a newcomer who knows only the network's id. `join` asks the present authorities, and the argument that `status` prints for `follow` names a recent roster. That leaves `install` from a folder, and `follow` with that name cut off. With only genesis, both histories are equally true.
+
+**Expected to fail:** `TestAReseedEndsTheOldJuriesAtOnce` (internal/verify).
