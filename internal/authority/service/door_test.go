@@ -94,6 +94,8 @@ func halfAway(t *testing.T, running roster.ID) (knock func(), absentAfter func(m
 			check(t, s.step(now))
 			check(t, s.callRoll(t.Context()))
 		}
+		check(t, ConfirmGone(s.Dir)) // Half are too many to drop without that. It shortens nobody's time.
+		check(t, s.takeGone())
 		ballot, err := s.ballot(now)
 		check(t, err)
 		return len(ballot.Absent)
