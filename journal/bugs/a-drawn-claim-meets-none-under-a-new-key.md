@@ -25,4 +25,7 @@ We had assumed that the copy needs some draw. It needs none if it takes the high
 Any rule that gives this holder a chance of being in the sample gives the same chance to a liar who says that its key is lost, beside the one that its old key has had. A mark of "lost" in the roster does not help, as the authorities cannot tell either.
 So the choice is between one missing report in a proof of about 200, and counts that liars can raise.
 
+**Narrowed.** The services change a key only at the old one's request, so a lost key could be replaced only offline. `draft` and `sign` now refuse that where claims are sampled (`change.TestNoKeyIsReplacedOfflineWhereClaimsAreSampled`). The member joins under a new id, and its claims count as a newcomer's.
+That costs its id, even if it still has the old key. What is left needs a key that is lost between `rekey` and the time that this prints.
+
 **Found by** a simulation of random roster changes (T29), and a review of its fix (T40).

@@ -2,8 +2,10 @@ package change
 
 import (
 	"fmt"
+	"slices"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // Offline returns the records of a version that is signed offline, and the digest that it must name. They follow from
@@ -49,6 +51,20 @@ func ReviewOffline(chain *roster.Chain, r *roster.Roster, epoch uint64) error {
 	}
 	if _, last := Offline(chain.Latest(), r); r.Records != last {
 		return fmt.Errorf("roster %d names other records than those of its changes; draft it again", r.Version)
+	}
+	return checkNewKeys(chain.Latest(), r, chain.Signers(r.Version).Schemes)
+}
+
+// checkNewKeys refuses a change of key where claims are sampled. Only the old key can draw for them around the change, and it may be lost.
+func checkNewKeys(previous, r *roster.Roster, schemes []string) error {
+	if previous.Sizes.RatePPM == roster.Million || !slices.Contains(schemes, evidence.Claim.String()) {
+		return nil
+	}
+	for _, id := range previous.IDs() {
+		had, _ := previous.Key(id)
+		if has, stays := r.Key(id); stays && has != had {
+			return fmt.Errorf("roster %d gives peer %d a new key, and its sampled claims could go uncounted; have it --leave, and --join with the new card", r.Version, id)
+		}
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"tallyfold.org/tallyfold/internal/authority/authoritytest"
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
 // Another release has other defaults.
@@ -98,6 +99,18 @@ func TestAVoteMakesNoJuryThatLiarsCouldHold(t *testing.T) {
 		outcome, err := w.Count(change.Bundle([]change.Ballot{w.Sign(w.Authorities[0], ballot)}))
 		if authoritytest.Check(t, err); outcome.Draft.Sizes.JurySize != want {
 			t.Errorf("among %d the jury has %d", peers, outcome.Draft.Sizes.JurySize)
+		}
+	}
+}
+
+func TestNoKeyIsReplacedOfflineWhereClaimsAreSampled(t *testing.T) {
+	for rate, allowed := range map[int]bool{roster.Million: true, 990_000: false} {
+		w := rulestest.New(34, func(s *roster.Sizes) { s.RatePPM, s.PopularPPM = rate, 250_000 })
+		d, next := w.Roster.Next(5), authoritytest.Card("next")
+		authoritytest.Check(t, d.Rekey(1, next.Key, next.VoteKey))
+		chain := rulestest.Must(roster.NewChain(w.Genesis, w.Version.Network, w.Roster))
+		if err := change.ReviewOffline(chain, rulestest.Must(change.FinishOffline(w.Roster, d)), 1); (err == nil) != allowed {
+			t.Errorf("at a rate of %d: %v", rate, err)
 		}
 	}
 }
