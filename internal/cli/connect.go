@@ -41,7 +41,11 @@ func (e *endpoint) connectIn(dir string, via *http.Client) (*client.Client, erro
 		if err != nil {
 			return nil, err
 		}
-		*e = endpoint{config.LocalAPI(), cmp.Or(e.tokenFile, config.TokenPath(dir))}
+		*e = e.in(dir, config)
 	}
 	return e.connect(via)
+}
+
+func (e endpoint) in(dir string, config home.Config) endpoint {
+	return endpoint{config.LocalAPI(), cmp.Or(e.tokenFile, config.TokenPath(dir))}
 }

@@ -65,10 +65,12 @@ Draft first asks a node for versions that DIR lacks, but works when none is runn
 type draft struct {
 	*roster.Draft
 	cards []card.Card
+	moved []roster.ID
 }
 
 func (o draftOptions) run(cmd *cobra.Command) error {
 	out := cmd.OutOrStdout()
+	o.api = o.api.orFolders(cmd, o.dir)
 	if err := o.catchUp(cmd.Context(), out); err != nil {
 		return err
 	}
@@ -104,7 +106,7 @@ func (o draftOptions) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if err := change.ReviewOffline(chain, r, g.EpochAt(time.Now())); err != nil {
+	if err := errors.Join(d.checkMoves(r), change.ReviewOffline(chain, r, g.EpochAt(time.Now()))); err != nil {
 		return err
 	}
 	if err := writeDraft(o.out, r, latest, d.cards); err != nil {
@@ -165,7 +167,20 @@ func applyMove(d *draft, arg string) error {
 	if err := card.CheckAddress(address); err != nil {
 		return err
 	}
+	d.moved = append(d.moved, id)
 	return d.Move(id, address)
+}
+
+func (d *draft) checkMoves(r *roster.Roster) error {
+	for _, id := range d.moved {
+		mover, _ := r.Member(id)
+		for _, other := range r.Members() {
+			if other.ID != id && other.Address == mover.Address {
+				return fmt.Errorf("peers %d and %d would both be at %s; move or remove the other too", id, other.ID, mover.Address)
+			}
+		}
+	}
+	return nil
 }
 
 func applyRekey(d *draft, arg string) error {

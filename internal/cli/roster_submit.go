@@ -48,6 +48,7 @@ func newRosterFetch() *cobra.Command {
 		Short: "Bring a folder's rosters up to date from a running node",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			api = api.orFolders(cmd, dir)
 			chain, err := fetchRosters(cmd.Context(), api, dir)
 			if err != nil {
 				return advise(err, api.address)
@@ -59,6 +60,15 @@ func newRosterFetch() *cobra.Command {
 	requireString(cmd, &dir, "dir", "any folder of the network: a node's or an authority's")
 	apiFlag(cmd, &api)
 	return cmd
+}
+
+// orFolders returns the API of the node in dir, if that is a node's folder and no other API has been named.
+func (e endpoint) orFolders(cmd *cobra.Command, dir string) endpoint {
+	config, err := home.ReadConfig(dir)
+	if err != nil || cmd.Flags().Changed("api") || e.address != home.DefaultAPI {
+		return e
+	}
+	return e.in(dir, config)
 }
 
 // fetchRosters checks and stores the versions that the node at api has and dir lacks.

@@ -9,6 +9,8 @@ import (
 
 const becomeGateway = "give the milter the key of one of the network's sources, with --source, or ask the authorities to accept claims"
 
+const comeBack = "a peer that was dropped for absence returns by itself, or logs why it cannot; any other must apply to join again"
+
 // NotCounted returns why the node's mail is not being counted, or nil if it is.
 func NotCounted(f Facts) *client.Trouble {
 	takesClaims := slices.Contains(f.InForce.PolicyUnder(f.Genesis).Schemes, evidence.Claim.String())
@@ -18,7 +20,7 @@ func NotCounted(f Facts) *client.Trouble {
 	case !f.enrolled(f.InForce) && f.enrolled(f.Latest):
 		return finding("mail", "wait", "this peer counts from %s", f.start(f.Latest))
 	case !f.enrolled(f.InForce):
-		return finding("mail", "apply to join again", "this peer is not on roster %d", f.InForce.Version)
+		return finding("mail", comeBack, "this peer is not on roster %d", f.InForce.Version)
 	case f.MailRefused != nil && takesClaims:
 		return finding("mail", "see to that; this ends with the next message that counts", "the latest message was refused: %v", f.MailRefused)
 	case f.MailRefused != nil:

@@ -84,7 +84,7 @@ func Cause(f Facts) *client.Trouble {
 	case !f.enrolled(f.InForce) && f.enrolled(f.Latest):
 		return finding("roster", "wait", "this peer joins with roster %d, at %s", f.Latest.Version, f.start(f.Latest))
 	case !f.enrolled(f.InForce):
-		return finding("roster", "if you did not ask to leave, apply to join again", "this peer is not on roster %d", f.InForce.Version)
+		return finding("roster", comeBack, "this peer is not on roster %d", f.InForce.Version)
 	case all == 0 && !s.Follower && f.InForce.Len() > 1: // Only the key of its place gives it neighbours.
 		return f.lacksKey()
 	case 2*s.Heard < all:
