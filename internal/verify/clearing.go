@@ -44,6 +44,10 @@ func (v Verifier) clearing(c client.ClearingCertificate) (string, error) {
 		return "", fmt.Errorf("%d members and %d authorities ask for that until %s, and it takes %d or %d",
 			a.Asking.Members, a.Asking.Authorities, until, a.Voices.Needed.Members, a.Voices.Needed.Authorities)
 	}
+	askedLater := func(asker clearing.Asker) bool { return asker.Made >= c.Until.Unix() }
+	if !a.Voices.Suffice(slices.DeleteFunc(slices.Clone(a.Askers), askedLater)) {
+		return "", fmt.Errorf("too few of its requests were made before %s, so they never stood together", until)
+	}
 	for _, asker := range c.Askers { // Some may ask for less long.
 		if asker.Until.Before(c.Until) {
 			c.Until = asker.Until

@@ -28,9 +28,7 @@ func verifyClearing(asked, growth, checked uint64, tamper func(*clearingFile)) s
 	now := w.Genesis.StartOf(asked)
 	book := clearing.NewBook(clearing.NewVoices(w.Genesis, chain, w.Roster), now)
 	for id := range roster.ID(2) {
-		author := clearing.Author{Network: w.Network, Signer: clearing.Signer{Member: id}, Key: w.Key(id), Roster: 1}
-		change := rulestest.Must(clearing.NewChange([][]byte{key}, "wanted", now, time.Duration(1+id)*24*time.Hour, false))
-		rulestest.Must(0, book.Put(rulestest.Must(author.Revise(nil, now, change))))
+		ask(w, book, id, key, now, time.Duration(1+id)*24*time.Hour)
 	}
 	c := answer.ClearingCertificate(client.Standing{}, w.Network.ID, book.Account(string(key)))
 	tamper(&c)
@@ -78,4 +76,24 @@ func TestAThirdCannotMakeUpAClearingFromWhenTheyWereMore(t *testing.T) {
 	if got := verifyClearing(5, 50_000, 100_000, untouched); strings.HasPrefix(got, "valid") {
 		t.Error(got)
 	}
+}
+
+// One request is made after the other has expired. Anybody can put their pleas in one file.
+func TestRequestsThatNeverMetClearNothing(t *testing.T) {
+	w, key := rulestest.NewWith(sig.NewEd25519(), 5), make([]byte, 20)
+	chain := rulestest.Must(roster.NewChain(w.Genesis, w.Network, w.Roster))
+	book := clearing.NewBook(clearing.NewVoices(w.Genesis, chain, w.Roster), w.Genesis.Start)
+	for id := range roster.ID(2) {
+		ask(w, book, id, key, w.Genesis.Start.Add(time.Duration(id)*time.Hour), time.Hour)
+	}
+	file := answer.ClearingCertificate(client.Standing{}, w.Network.ID, book.Account(string(key)))
+	if shown, err := verify.New(w.Genesis, chain, w.Genesis.StartOf(1000)).File(rulestest.Must(json.Marshal(file))); err == nil {
+		t.Error(shown)
+	}
+}
+
+func ask(w *rulestest.Network, book *clearing.Book, id roster.ID, key []byte, now time.Time, life time.Duration) {
+	author := clearing.Author{Network: w.Network, Signer: clearing.Signer{Member: id}, Key: w.Key(id), Roster: 1}
+	change := rulestest.Must(clearing.NewChange([][]byte{key}, "wanted", now, life, false))
+	rulestest.Must(0, book.Put(rulestest.Must(author.Revise(nil, now, change))))
 }
