@@ -8,6 +8,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -55,13 +56,20 @@ func (v *Version) outlivesKey(s Signing, countedIn uint64) bool {
 	}
 	if s.Source == evidence.FormerMark {
 		lost, _ := v.overdue(s)
-		return lost.Until+lingers <= countedIn+1
+		return lost.Until+lingers <= countedIn+1 && !v.isBack(s.Holder, lost.Key, countedIn)
 	}
 	if s.Dated+lingers > countedIn {
 		return false
 	}
-	_, former := v.Roster.FormerKeyIn(s.Holder, s.Dated)
-	return former
+	key, former := v.Roster.FormerKeyIn(s.Holder, s.Dated)
+	return former && !v.isBack(s.Holder, key, countedIn)
+}
+
+// isBack says whether a peer that left is a member again in an epoch, with that very key. The bar then allows for it as for any member.
+func (v *Version) isBack(id roster.ID, key sig.PublicKey, epoch uint64) bool {
+	latest := v.Roster.LatestID(id)
+	has, enrolled := v.Roster.Key(latest)
+	return enrolled && has == key && !v.JoinedAfter(evidence.Claim, latest, epoch)
 }
 
 // JoinedAfter says whether a holder's claims are of no use to a proof of an epoch, since the bar of that epoch does not allow for it.

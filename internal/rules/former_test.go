@@ -147,3 +147,20 @@ func TestACountHasRoomForThoseWhoHaveLeft(t *testing.T) {
 		t.Errorf("twelve holders prove %d", count)
 	}
 }
+
+// Peer 1 claims in epoch 10, leaves in epoch 20, and is back from epoch 40.
+func TestTheOldClaimsOfAKeyThatIsBackListAgain(t *testing.T) {
+	first := rulestest.NewDistrustful(sigtest.Backend{}, 9, sixtyEpochs)
+	away, item := first.Next(20, swap(0, 1)), rulestest.ItemOf(evidence.Claim, 1)
+	back := away.Next(40, func(d *roster.Draft) { d.Join(first.Key(1).Public(), sig.VoteKey{}, "back.invalid:7400") })
+	for _, tc := range []struct {
+		v      *rulestest.Network
+		epoch  uint64
+		proves bool
+	}{{back, 40, true}, {back, 39, false}, {away.Next(40, swap(1)), 40, false}, {back.Next(45, swap(0, 9)), 45, false}} {
+		reports := []evidence.Report{first.Report(item, 1, 10), tc.v.Report(item, 3, tc.epoch), tc.v.Report(item, 4, tc.epoch), tc.v.Report(item, 5, tc.epoch)}
+		if err := tc.v.CheckProof(rules.Proof{Item: item, CountedIn: tc.epoch, Reports: reports}); (err == nil) != tc.proves {
+			t.Errorf("under version %d, in epoch %d: %v", tc.v.Roster.Version, tc.epoch, err)
+		}
+	}
+}

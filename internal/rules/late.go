@@ -71,7 +71,7 @@ func (v *Version) StillProving(p Proof) []evidence.Report {
 	return lo.Filter(p.Reports, func(r evidence.Report, _ int) bool {
 		s := v.SigningOf(r)
 		then, _ := v.firstKey(s)
-		now, _ := v.Roster.Key(s.Holder)
+		now, _ := v.Roster.Key(v.Roster.LatestID(s.Holder))
 		allowedFor := then == now || s.Dated+lingers > p.HeardIn || v.Policy().Trusts(genesis.AnyClaims)
 		return allowedFor && !v.outlivesKey(s, p.HeardIn) && !v.JoinedAfter(s.Scheme, s.Holder, p.CountedIn)
 	})
