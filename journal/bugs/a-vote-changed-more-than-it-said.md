@@ -1,6 +1,6 @@
-# A vote changed more than it said
+# A vote changed more than it said (J45, J46)
 
-**Found by** models that tested the operator's tools, and had not written them, as leads. Both then showed in tests.
+**Found by** models that tested the operator's tools, and had not written them, as leads. Both then showed in tests, and another such model showed them on real processes.
 
 **How it showed.** A size that a lone authority had voted for lapsed after it added a second authority. A vote for `hops=2`, a smaller `sample` or larger committees was accepted, though it ends or shortens the window, and so drops saved reports.
 
