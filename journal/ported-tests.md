@@ -144,7 +144,7 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `TestAFullNodeOfTheLargestNetworkMeetsItsMemoryTarget`; `TestANetworkHasAllThatItSaved` | as named | The first now sends heads too. In the second, the wiped peer is given time to show the listings | |
 | the checker's `hasJustLeft` and `stillHeld` | a listing lasts an epoch | A leaver may be stale as soon as its own clock drops it, though its epoch has not moved (roster seed 1). For the other, see U37 | |
 | `registry.TestASplitInHalvesDoesNotHandTheRosterToTheLiars` (R16) | as named | Its mark is off. It took all the silent for the ballot, and now takes `Absent`, as the service does, over three versions. It wants exactly 200 left | not yet read |
-| `loseHalf`, in `growth.TestNetworkOutlivesItsFounders` | a network recovers from an exodus of half | It demanded that half be dropped with no operator, which is R16. The operators now give their word, and no limit has changed. `TestAnExodusOfHalfEndsWithNoOperator` has the recovery without it, which takes four epochs more | not yet read |
+| `loseHalf`, in `growth.TestNetworkOutlivesItsFounders` | a network recovers from an exodus of half | It demanded that half be dropped with no operator, which is R16. The operators now give their word, and no limit has changed. `TestAnExodusOfHalfEndsWithNoOperator` has the recovery without it, and allows the four epochs more of A60 | not yet read |
 | the case `expired` of `verify.TestClearings` (F3) | an expired clearing still verifies | Its file said that a clearing held for a day, though a newcomer had ended it after five epochs, and the next case refuses that file. It must now be refused later too. `TestAClearingThatRanItsTimeStaysValid` has what it guarded | not yet read |
 | `pleas.TestOthersPleasCountUntilTheyHaveNoVoiceAndAreKeptForTheirReturn` (B3) | a leaver's plea no longer counts | It wanted the plea out of the book, where it now stays to be passed on. The plea now has a request, which must count before the leave and not after | not yet read |
 | `clearing.TestSnapshotsDoNotVouchForEachOthersClearings` (P66) | as named | Its mark is off. Its members start as rebooted, which is what a real node finds. What is left has a marked test | not yet read |
