@@ -83,7 +83,7 @@ func (c *withClearings) followRosters() {
 }
 
 func (c *withClearings) Tick(now clock.Time) peer.Effects {
-	wasStale := c.Machine.Standing().Stale(now) != ""
+	wasOutOfTouch := c.Machine.Standing().OutOfTouch(now)
 	fx := c.Machine.Tick(now)
 	c.epoch = c.genesis.EpochAt(now.Wall)
 	c.followRosters()
@@ -93,7 +93,7 @@ func (c *withClearings) Tick(now clock.Time) peer.Effects {
 	c.book.Advance(now.Wall)
 	stale := c.Machine.Standing().Stale(now) != ""
 	c.exchange.Sound = !stale && c.List().Doubt().Why == ""
-	c.exchange.Tick(now.Mono, wasStale || stale, func(to roster.ID, frame []byte) {
+	c.exchange.Tick(now.Mono, wasOutOfTouch || c.Machine.Standing().OutOfTouch(now), func(to roster.ID, frame []byte) {
 		fx.Frames = append(fx.Frames, peer.Frame{To: to, Bytes: frame})
 	})
 	if changes := c.book.Changes(); changes != c.changes || c.book.Waits(now.Mono) {
