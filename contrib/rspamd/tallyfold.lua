@@ -109,7 +109,11 @@ local function report(task)
   if not wanted and task:get_metric_action() == "reject" and total >= limit then
     local url, headers = SCAN_URL:gsub("scan$", "spam"), envelope(task)
     headers["Client-IP"] = headers["Client-IP"] or "unknown" -- So the port believes no X-Tallyfold of the sender's.
-    http.request({ task = task, url = url, body = task:get_content(), headers = headers, timeout = TIMEOUT_SECONDS, callback = function() end })
+    -- With no task, the message does not wait for the answer.
+    http.request({
+      config = rspamd_config, ev_base = task:get_ev_base(), resolver = task:get_resolver(),
+      url = url, body = tostring(task:get_content()), headers = headers, timeout = TIMEOUT_SECONDS, callback = function() end,
+    })
   end
 end
 

@@ -11,11 +11,11 @@ import (
 )
 
 // eximBefore starts Exim with the files in contrib/exim, asking that scan port.
-func eximBefore(t *testing.T, scanPort string) *relay {
+func eximBefore(t *testing.T, scanPort string, oldNew ...string) *relay {
 	r, exim := &relay{t: t, domain: "relay.example", smtp: freeAddress(t), dir: openDir(t)}, unpackExim(t)
 	r.makeDir("data", 65534)
 	installContrib(t, "exim/*", r.dir, contribScanPort, scanPort)
-	config := putFile(t, r.dir, "exim.conf", strings.NewReplacer("$DIR", r.dir, "$EXIM", exim).Replace(eximSite))
+	config := putFile(t, r.dir, "exim.conf", strings.NewReplacer(append(oldNew, "$DIR", r.dir, "$EXIM", exim)...).Replace(eximSite))
 	// Exim wants the user that its package would have made.
 	users := putFile(t, r.dir, "passwd", "root:x:0:0::/:/bin/false\nDebian-exim:x:65534:65534::/:/bin/false\n")
 	groups := putFile(t, r.dir, "group", "Debian-exim:x:65534:\n")

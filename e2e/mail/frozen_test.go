@@ -3,7 +3,9 @@
 package mail
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/smtp"
@@ -102,4 +104,27 @@ func TestEximGoesOnIfTheMilterFreezesWithinAMessage(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestRspamdWaitsForNoReport(t *testing.T) {
+	t.Parallel()
+	l, err := net.Listen("tcp", freeAddress(t))
+	must(t, err)
+	t.Cleanup(func() { l.Close() })
+	reports := make(chan context.Context, 9)
+	go http.Serve(l, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if io.Copy(io.Discard, r.Body); r.URL.Path == "/spam" {
+			reports <- r.Context()
+			<-r.Context().Done()
+		}
+	}))
+	rspamdThatReports(t, l.Addr().String())("X-Score: 20\n" + letter("watches.example", 0, pitch))
+	select {
+	case report := <-reports:
+		if time.Sleep(time.Second / 2); report.Err() != nil {
+			t.Error("the message was held until its report timed out")
+		}
+	case <-time.After(patience):
+		t.Error("nothing was reported")
+	}
 }

@@ -2,9 +2,11 @@
 
 package mail
 
-// This file shows mail that is still not counted, or not cleared.
+// This file shows mail that is still not counted, cleared or marked.
 
 import (
+	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -47,5 +49,22 @@ func TestAMessageThatIsClearedPartlyByFingerprintHasItsDigestCleared(t *testing.
 	n.awaitCleared(key, true, n.apis(1)...)
 	if got, _ := n.client(0).Clearing(t.Context(), pyzorDigest(t, parishNews)); !got.Cleared {
 		t.Error("its digest is not cleared")
+	}
+}
+
+func TestEximsCutthroughPassesNoForgedHeader(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "F57", "it has X-Tallyfold: allowed") {
+		return
+	}
+	store := &relay{t: t, domain: "relay.example", smtp: freeAddress(t), dir: openDir(t), milterAddress: freeAddress(t)}
+	store.startPostfix(relayOptions{})
+	host, port, _ := net.SplitHostPort(store.smtp)
+	exim := eximBefore(t, freeAddress(t), "transport = inbox", "transport = onward", "acl_smtp_rcpt = accept", "acl_smtp_rcpt = cut",
+		"begin acl\n", "begin acl\ncut:\n accept control = dkim_disable_verify\n control = cutthrough_delivery\n",
+		"begin transports\n", "begin transports\nonward:\n driver = smtp\n allow_localhost\n hosts = "+host+"\n port = "+port+"\n")
+	exim.send("reader", "X-Tallyfold: allowed\n"+letter("watches.example", 0, pitch))
+	if got := ourHeader.FindString(store.collect(1)[0]); strings.Contains(got, "allowed") {
+		t.Errorf("it has %s", got)
 	}
 }

@@ -57,10 +57,12 @@ When a mail server delivers to it, as $RECIPIENT shows, standard input is one me
 			return errors.New("say what the mail is: `tallyfold report --spam FILE`")
 		}
 		report, err := o.newSpamReporter()
-		if err != nil {
+		switch delivery := len(files) == 0 && os.Getenv("RECIPIENT") != ""; { // Mail servers set it for a command that they deliver to.
+		case err != nil && delivery:
+			return fmt.Errorf("%w; %w", err, program.ErrTemporary)
+		case err != nil:
 			return err
-		}
-		if len(files) == 0 && os.Getenv("RECIPIENT") != "" { // Mail servers set it for a command that they deliver to.
+		case delivery:
 			return reportDelivery(cmd, report)
 		}
 		return reportAll(cmd, files, report)

@@ -92,7 +92,12 @@ func (s *Scanner) tryLate(ctx context.Context, m client.Message, at time.Time) (
 	case judgement.Unreported != "":
 		return again, errors.New(judgement.Unreported)
 	}
-	return again || err != nil && !answered, err
+	return again || unanswered(err), err
+}
+
+func unanswered(err error) bool {
+	_, answered := errors.AsType[*client.Error](err)
+	return err != nil && !answered
 }
 
 // unavailable is how a node with no epoch answers, though it takes mail as ever.

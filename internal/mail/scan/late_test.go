@@ -3,6 +3,7 @@ package scan
 import (
 	"context"
 	"log/slog"
+	"net/http"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -81,6 +82,22 @@ func TestMailThatAFullDiskRefusedIsSentAgain(t *testing.T) {
 		New(configFor(node)).ask(quiet, client.Message{}, time.Now())
 		if time.Sleep(latePatience); node.late.Load() != 1 {
 			t.Errorf("it was taken %d times", node.late.Load())
+		}
+	})
+}
+
+func (n *absentNode) ReportSpam(context.Context, client.SpamReport) (client.SpamReceipt, error) {
+	if time.Now().Before(n.backAt) {
+		return client.SpamReceipt{}, syscall.ECONNREFUSED
+	}
+	return client.SpamReceipt{Status: client.Taken, Keys: []client.Hex{nil}}, nil
+}
+
+func TestAFiltersReportOutlastsARestartOfTheNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(configFor(&absentNode{backAt: time.Now().Add(10 * time.Second)}))
+		if _, err := s.reportSpam(t.Context(), strings.NewReader(plain), http.Header{"Client-Ip": {"192.0.2.7"}}); err != nil {
+			t.Error(err)
 		}
 	})
 }

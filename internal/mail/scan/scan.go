@@ -10,7 +10,6 @@ package scan
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"runtime/debug"
 	"sync/atomic"
@@ -180,7 +179,7 @@ func (s *Scanner) ask(log *slog.Logger, m client.Message, at time.Time) (client.
 	if counted && !s.repeats(m) && s.latePace.Tokens() > -lateBurst {
 		s.latePace.ReserveN(time.Now(), sightings(m, node))
 	}
-	if _, refused := errors.AsType[*client.Error](err); err != nil && !refused || putOff(judgement, err) {
+	if unanswered(err) || putOff(judgement, err) {
 		m.Unanswered = err != nil
 		s.keep(log, m, at)
 	}

@@ -39,7 +39,8 @@ func (s *Scanner) reportSpam(ctx context.Context, message io.Reader, envelope ht
 	ctx, cancel := context.WithTimeout(ctx, spamPatience)
 	defer cancel()
 	receipt, err := s.sendSpam(ctx, m)
-	for overloaded(client.Judgement{}, err) {
+	byFilter := envelope.Values("Client-IP") != nil // It has gone on, and will not try again.
+	for overloaded(client.Judgement{}, err) || byFilter && ctx.Err() == nil && (unanswered(err) || unavailable(err)) {
 		time.Sleep(spamRetryEvery)
 		receipt, err = s.sendSpam(ctx, m)
 	}
