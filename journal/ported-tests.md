@@ -139,7 +139,7 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `judge`: `TestAskingForMoreNeverClearsLess`, `TestSightingsAndReportsOfSpamShareNoKey`; a case of `clearing.TestRevising` | as named | The key for a wide clearing is gone, and a request of one key stands for it. A bare message's report has seven keys | not yet |
 | every other test that has changed since 32c8f12 | as named | They gain cases, or follow new names and signatures | read: yes. None that passed has been marked as a known bug, and no mark has been widened |
 | about 50 ambushes, and tests of `core/feed`, `core/peer` and `follower` | that a jury lists in time, or nothing is listed; or a listing as the set-up of a fault | [The lease](the-lease.md) shows a listing later. They now look at what is certified (`List.Certified`), with the same limits and timing | |
-| `TestAWipedPeerThatLiarsVouchForDeniesNoListedItem`, `TestExpelledMembersClaimsListNothing`, `TestADisputeThatIsNeverSettledStopsNoListing`, `TestPeersWithOldDisksDenyNothingThatAnAbsentStrangerHas`, `outside.goesOnWithout`, the lookups of both growth tests, and the times in `sim.surge` | `popular` by some time | They allow for the lease | |
+| `TestAWipedPeerThatLiarsVouchForDeniesNoListedItem`, `TestExpelledMembersClaimsListNothing`, `TestADisputeThatIsNeverSettledStopsNoListing`, `TestPeersWithOldDisksDenyNothingThatAnAbsentStrangerHas`, `outside.goesOnWithout`, the lookups of both growth tests and of `TestRosterChangesUnderLoad`, and the times in `sim.surge` | `popular` by some time | They allow for the lease | |
 | the end of `TestSevenOperatorsWhoTrustNobody` | a few claims hide no past listing | It passed on a count of 4 that the window raised to 9 within a second, and now asks for 9. `api.TestAFewClaimsDoNotHideThatAnItemWasPopular` has the former case, but not its header and ports | |
 | `TestAFullNodeOfTheLargestNetworkMeetsItsMemoryTarget`; `TestANetworkHasAllThatItSaved` | as named | The first now sends heads too. In the second, the wiped peer is given time to show the listings | |
 | the checker's `hasJustLeft` and `stillHeld` | a listing lasts an epoch | A leaver may be stale as soon as its own clock drops it, though its epoch has not moved (roster seed 1). For the other, see U37 | |

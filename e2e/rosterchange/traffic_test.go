@@ -12,6 +12,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/e2e/traffic"
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
@@ -177,6 +178,11 @@ func (tr *mail) audit(m message, epoch uint64) {
 	item, err := p.api.Lookup(tr.Ctx, m.fingerprint, "")
 	switch most := len(m.holders) + len(m.unsure); {
 	case len(must) >= threshold:
+		// A new listing is stale for the lease.
+		for end := time.Now().Add(params.Lease(epochLength)); item.Status == client.Stale && time.Now().Before(end) && tr.now() < m.delivered+2; {
+			time.Sleep(watchEvery)
+			item, err = p.api.Lookup(tr.Ctx, m.fingerprint, "")
+		}
 		tr.expect("listed", p, item.Status == client.Popular && item.Count <= most, "%d holders in epoch %d gave %+v (%v)", len(must), epoch, item, err)
 		// A recount is put off on purpose, for over half of such an epoch. Promise 1 gives it two.
 		for item.Status == client.Popular && 4*item.Count < 3*len(must) && tr.now() < m.delivered+2 {
