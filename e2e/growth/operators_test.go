@@ -32,6 +32,9 @@ func TestANewcomerServesAtOnce(t *testing.T) {
 		n.enrol(m)
 		n.await("the newcomer to be current", 2, func() bool { return m.api.Ready(t.Context()) == nil })
 		n.say("%s answers %v after the command", m.name, time.Since(began).Round(time.Second/10))
+		if status := n.tallyfold("status", "--dir", m.dir); strings.Contains(status, "Follower:") || strings.Contains(status, "join with an invitation") {
+			t.Errorf("it is told: %s", status)
+		}
 		n.expectListedAt(m, "before it is a member")
 		return m, n.awaitRoster(peers+1, epochsToAdmit)
 	}

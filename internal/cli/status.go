@@ -14,6 +14,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/node/health"
 )
 
 func newStatus() *cobra.Command {
@@ -95,7 +96,9 @@ func showStatus(w io.Writer, s client.Status) {
 		fmt.Fprintf(w, "Cause:\t%s\nFix:\t%s\n", s.Cause.Found, s.Cause.Fix)
 	}
 	fmt.Fprintf(w, "Network:\t%x (%s)\n", []byte(s.Network), strings.Join(s.Schemes, ", "))
-	if s.Follower {
+	if slices.Contains(s.Roles, health.Applicant) {
+		fmt.Fprintf(w, "Applicant:\tnot yet one of the %d peers on roster version %d\n", s.Peers, s.RosterVersion)
+	} else if s.Follower {
 		fmt.Fprintf(w, "Follower:\tof %d peers on roster version %d\n", s.Peers, s.RosterVersion)
 	} else {
 		fmt.Fprintf(w, "Peer:\t%d, one of %d on roster version %d\n", s.Peer, s.Peers, s.RosterVersion)

@@ -8,5 +8,6 @@
 | `roster fetch` and `draft`, in a node's folder, asked the default address | They did not read its settings | They ask that node, unless another is named | `TestRostersAreFetchedFromTheFoldersOwnNode` |
 | `draft --move` took another member's address | Nothing compared them | It is refused | `roster.txtar` |
 | A node that was returning by itself was told to join again | The advice knew no drops | It names both cases | none: only words |
+| A joiner's `status` called it a follower, and told it to join (U35) | It runs as one until it has a place | Its roles also have `applicant` | `TestANewcomerServesAtOnce` |
 | An empty `attendance.json` stopped an authority, with no advice | | The error says to delete it | none: only words |
 | A purge left the authority's unit enabled | `postrm` named two units of three | It names all | none |
