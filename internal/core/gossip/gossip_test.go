@@ -379,3 +379,19 @@ func TestOneDifferenceDoesNotHaveAWholeEpochAnnounced(t *testing.T) {
 		}
 	}
 }
+
+// Liars can make any number of tiny batches. One member has all but the last few, which are announced after more names than a partner's offers can hold.
+func TestSetsBecomeEqualHoweverManyThingsThereAre(t *testing.T) {
+	for _, lacked := range []int{3, 5 * params.MaxOffers / 2} {
+		m := newMesh(gossip.Batches, 2)
+		for n := range 3 * params.MaxOffers {
+			if m.nodes[0].add(thing(n)); n >= lacked {
+				m.nodes[1].add(thing(n))
+			}
+		}
+		m.link(0, 1, true)
+		if m.run(10 * time.Minute); m.nodes[1].fetched != lacked || !m.nodes[1].Level(m.now, 0) {
+			t.Errorf("it has fetched %d things of %d, or is not level", m.nodes[1].fetched, lacked)
+		}
+	}
+}

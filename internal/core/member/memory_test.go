@@ -147,3 +147,14 @@ func TestAFloodKeepsNoCampaignOfLargeRelaysFromTheProver(t *testing.T) {
 		t.Errorf("with %d MiB taken, the prover is told of %v", l.m.Bytes()>>20, grown)
 	}
 }
+
+func TestALargeRelaysReportsAreStoredThoughMemoryIsTight(t *testing.T) {
+	if knownbug.Open(t, "U15", `it stored \d+ of the relay's`) {
+		return
+	}
+	l := newLarder()
+	l.tickWith(params.TightBytes)
+	if stored := l.hold(l.fresh(30*plannedMail(), 0), 0); stored != 30*plannedMail() {
+		t.Errorf("it stored %d of the relay's %d reports", stored, 30*plannedMail())
+	}
+}

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -100,7 +103,7 @@ func outbid(t *testing.T, first bool) {
 // Lying jurors propose junk in a few names to some committees alone, until those will verify no more in these names. No honest
 // proposer sits there. The rest of the jury is then shown an item in the same names. It waits for that, and is no majority.
 func TestNamesThatAreLoudInSomeCommitteesMakeNobodyStale(t *testing.T) {
-	a, rest, flood := floodSomeCommittees(t)
+	a, rest, flood := floodSomeCommittees(t, 0)
 	few := a.liars[:a.Roster.Sizes.Need]
 	for range 4 {
 		flood(400, func() []roster.ID { return few })
@@ -117,18 +120,32 @@ func TestAStreamInNamesThatAreLoudInSomeCommitteesMakesNobodyStale(t *testing.T)
 	if testing.Short() {
 		t.Skip("it takes half a minute")
 	}
-	a, rest, flood := floodSomeCommittees(t)
+	streamInLoudNames(t, 0, 20*time.Second)
+}
+
+// Only the first ranks can have those items verified. In one jury of 260, nine or more of them lie.
+func TestAStreamInSuchNamesMakesNobodyStaleThoughMostFirstRanksLie(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a minute")
+	}
+	streamInLoudNames(t, params.Proposers-1, 50*time.Second)
+}
+
+func streamInLoudNames(t *testing.T, lyingRanks int, length time.Duration) {
+	a, rest, flood := floodSomeCommittees(t, lyingRanks)
 	need := a.Roster.Sizes.Need
 	some := func() []roster.ID { return a.liars[a.items%8*need:][:need] }
 	for range 4 {
 		flood(400, some)
 		a.run(time.Second / 2)
 	}
-	if a.within(20*time.Second, func() bool {
+	if a.within(length, func() bool {
 		if a.elapsed%(150*time.Millisecond) == 0 {
 			a.show(a.item(evidence.Claim), some(), rest...)
 		}
-		if a.elapsed%time.Second == 0 {
+		if lyingRanks > 0 { // So many are heard often enough to leave no gap.
+			flood(16, some)
+		} else if a.elapsed%time.Second == 0 {
 			flood(256, some)
 		}
 		return a.countStale(a.honest...) == len(a.honest)
@@ -137,18 +154,20 @@ func TestAStreamInNamesThatAreLoudInSomeCommitteesMakesNobodyStale(t *testing.T)
 	}
 }
 
-// floodSomeCommittees returns the honest jurors that are left alone, and what proposes junk to the others.
-func floodSomeCommittees(t *testing.T) (a *world, rest []roster.ID, flood func(items int, holders func() []roster.ID)) {
+// floodSomeCommittees returns the honest jurors that are left alone, and what proposes junk to the others. So many of the first ranks are among the liars.
+func floodSomeCommittees(t *testing.T, lyingRanks int) (a *world, rest []roster.ID, flood func(items int, holders func() []roster.ID)) {
 	a = newArena(t, 102, time.Minute, func(s *roster.Sizes) { s.PlannedListings = 10 })
-	a.mute(a.liars...)
 	jury := a.Juries(1)[0]
+	a.liars = slices.Sorted(slices.Values(lo.Uniq(slices.Concat(jury.Jurors[:lyingRanks], a.liars))[:len(a.liars)]))
+	a.honest = lo.Without(a.Roster.IDs(), a.liars...)
+	a.mute(a.liars...)
 	withProposers := map[int]bool{}
 	var flooded []roster.ID
 	for rank, id := range jury.Jurors {
 		committee, _ := a.place(id)
 		switch {
 		case a.lies(id):
-		case rank < params.Proposers || withProposers[committee]:
+		case rank < params.Proposers || withProposers[committee], lyingRanks > 0 && len(withProposers) < 3: // Fewer would stop no pulse.
 			withProposers[committee], rest = true, append(rest, id)
 		default:
 			flooded = append(flooded, id)
@@ -157,7 +176,7 @@ func floodSomeCommittees(t *testing.T) (a *world, rest []roster.ID, flood func(i
 	if len(rest) >= jury.Majority() {
 		t.Fatalf("setting up: %d jurors are left alone, and %d are a majority", len(rest), jury.Majority())
 	}
-	proposer := jury.Jurors[slices.IndexFunc(jury.Jurors, a.lies)]
+	proposers, floods := jury.Jurors[slices.IndexFunc(jury.Jurors, a.lies):][:max(1, lyingRanks)], 0
 	return a, rest, func(items int, holders func() []roster.ID) {
 		p := rules.Proposal{Period: a.Period(1), Time: a.wall()}
 		for range items {
@@ -165,6 +184,24 @@ func floodSomeCommittees(t *testing.T) (a *world, rest []roster.ID, flood func(i
 			a.show(item, holders(), flooded...)
 			p.Entries = append(p.Entries, rules.Entry{Item: item, Count: a.Roster.Sizes.Need, CountedIn: 1})
 		}
-		a.say(proposer, wire.Message{Kind: wire.Proposal, Period: p.Period, Body: p.Pack()}, flooded...)
+		floods++
+		a.say(proposers[floods%len(proposers)], wire.Message{Kind: wire.Proposal, Period: p.Period, Body: p.Pack()}, flooded...)
+	}
+}
+
+// Honest jurors are no majority. The liars mail junk to a campaign's four holders, and vote for all but the campaign.
+func TestAStalledJuryDoesNotHaveAnItemOfLoudHoldersDenied(t *testing.T) {
+	if knownbug.Open(t, "U7", `past its deadline the peers say map\[not_popular`) {
+		return
+	}
+	a := newArena(t, 12, 20*time.Second, func(s *roster.Sizes) { s.PlannedListings = 1 })
+	item, up := a.item(evidence.Stamp), a.honest[:len(a.peers)/2]
+	junk := func() { a.deliver(a.item(evidence.Stamp), up[:4]...) }
+	a.kill(a.honest[len(up):]...)
+	a.during(10*time.Second, junk)
+	a.Tap(a.voteForAllBut(item))
+	a.deliver(item, up[:4]...)
+	if a.during(2*a.Genesis.Epoch+params.Fresh, junk); a.verdicts(item, up...)["not_popular"] > 0 {
+		t.Errorf("past its deadline the peers say %v", a.verdicts(item, up...))
 	}
 }

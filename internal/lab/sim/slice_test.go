@@ -58,7 +58,7 @@ func TestASliceListsEveryRealItemUnderJunk(t *testing.T) {
 	t.Parallel()
 	r, err := RunSlice(t.Context(), SliceOptions{
 		Nodes: 15_000, Workload: "junk", Junk: 33, Seed: 1, From: sliceEpoch - 15*time.Second, For: 17 * time.Second, Overtime: 80 * time.Second, Homes: 1,
-		CustomSizes: map[string]int{"hops": 3, "committee_size": 15, "links": 16, "jury_size": 30, "planned_listings": 20, "planned_mail": 1},
+		CustomSizes: floodedSizes,
 		Progress:    func(string) {},
 	})
 	if err != nil {
@@ -68,3 +68,25 @@ func TestASliceListsEveryRealItemUnderJunk(t *testing.T) {
 	t.Logf("time to flag: %+v, %+v at the target, and %+v from a proof", r.Flag, r.FlagAtTarget, r.FromProof)
 	needCases(t, "proofs that a juror had no room for", int(r.Costs["juror"].Dropped["to_verify"]), 1000)
 }
+
+// All the liars' junk belongs to one committee. Its real items once waited for over 35 s.
+func TestAFloodThatIsAimedAtACommitteeHoldsItsItemsUpOnlyBriefly(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes")
+	}
+	t.Parallel()
+	r, err := RunSlice(t.Context(), SliceOptions{
+		Nodes: 15_000, Workload: "junk-aimed", Junk: 33, Seed: 1, For: 17 * time.Second, Overtime: 80 * time.Second, Homes: 1,
+		CustomSizes: floodedSizes, Progress: func(string) {},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	needPromisesKept(t, r)
+	t.Logf("time to flag at the target: %+v; costs: %+v", r.FlagAtTarget, r.Costs)
+	if r.FlagAtTarget.P99 > 30 { // A listing may take 10 s more to be shown.
+		t.Errorf("an item of that committee took %.1f s", r.FlagAtTarget.P99)
+	}
+}
+
+var floodedSizes = map[string]int{"hops": 3, "committee_size": 15, "links": 16, "jury_size": 30, "planned_listings": 20, "planned_mail": 1}
