@@ -52,7 +52,7 @@ type Verdict struct {
 	LateBy       uint64  `json:"late_by,omitempty" doc:"The listing came so many epochs after counted_in, and lapses as much later. Absent if it came within two."`
 	Cleared      bool    `json:"cleared,omitempty" doc:"The network's operators have asked that it score nothing. Its status, count and memory stay true."`
 	Allowed      bool    `json:"allowed,omitempty" doc:"The network lists the item, and this node's allow list overrides that."`
-	Remembered   *Memory `json:"remembered,omitempty" doc:"The item is not listed now, but this node remembers that it was listed."`
+	Remembered   *Memory `json:"remembered,omitempty" doc:"This node remembers that the item was listed. It is not listed now, or counting is behind."`
 	MemoryUnread bool    `json:"memory_unread,omitempty" doc:"The node cannot tell whether the item was listed earlier: its disk was slow or failing, or it has yet to fetch what it missed."`
 }
 

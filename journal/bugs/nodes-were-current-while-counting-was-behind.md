@@ -22,4 +22,4 @@ With epochs under 90 s, peers that are not jurors can be current for up to eight
 
 **Tests.** `TestNoCountIsShownAsSurePastItsDeadline` (internal/lab/ambush), `TestLargeRelaysConfirmNoMoreThanIsListedInTime` (internal/lab/sim). `TestNoCountIsShownAsSureWhileItsHoldersAreCutOff` is expected to fail.
 
-**Cost.** A network that is behind flags nothing, not even what it lists. On the simulator's overfull machine, 27% of the answers were stale, where the test had allowed 5%. Whoever fills most machines with mail that looks ordinary can bring that about, and whoever floods one relay with campaigns can make it refuse mail.
+**Cost.** A network that is behind flagged nothing, not even what it listed, [until that was mended](an-overload-stopped-all-flagging.md). On the simulator's overfull machine, 27% of the answers were stale, where the test had allowed 5%. Whoever fills most machines with mail that looks ordinary can bring that about, and whoever floods one relay with campaigns can make it refuse mail.

@@ -414,3 +414,15 @@ func TestAnItemEndsALongerOneThatWasFetched(t *testing.T) {
 		endsOneFromBeforeTheStart(t, false)
 	}
 }
+
+func TestWhatWasPopularIsStillAHitWhileCountingIsBehind(t *testing.T) {
+	in, n := newInlet()
+	n.list.Add(list.Entry{Item: item(0), Count: 9, CountedIn: 1})
+	n.standing.Behind = true
+	stale := Verdict{Epoch: 7, Stale: "counting is behind"}
+	for i, want := range map[int]Verdict{0: {Epoch: 7, Remembered: true}, 2: {Epoch: 7, Allowed: true}, 3: {Epoch: 7, Remembered: true, Age: time.Hour}, 5: stale} {
+		if got := in.Look(item(i)); got != want {
+			t.Errorf("item %d: %+v, want %+v", i, got, want)
+		}
+	}
+}
