@@ -10,7 +10,7 @@
 
 **Fix.** It does so for the epochs in which it was running, if its log is whole and the roster version is the same. A report of those that is new to it has been held up.
 
-**What remains.** Such reports make no debt if, before the heal, every honest keeper has restarted and a new roster version has begun too.
+**What remains.** Such reports make no debt if, before the heal, every honest keeper has restarted and a new roster version has begun too. Their [holders then renew them](a-restart-forgot-that-a-receipt-came-in-a-cut.md).
 
 **Test.** `TestReportsThatWereSavedOnBothSidesOfASplitAreListed` (internal/lab/ambush).
 

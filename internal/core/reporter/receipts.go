@@ -128,13 +128,33 @@ func (r *Reporter) check(now role.Moment, receipts []rules.Receipt, blames ...fu
 	}
 	for _, v := range verified {
 		if receipt := v.Receipt(); r.awaits(now, receipt) {
-			if ref, ok := r.disk.Append(wire.Message{Kind: wire.Receipt, Period: r.seat.Rules.Period(receipt.Epoch), Body: receipt.Pack()}); ok {
-				for a := range r.ends(receipt) {
-					a.book.records[a.record].stranded = !now.Connected
-				}
-				r.settle(receipt, ref)
-			}
+			r.logReceipt(now, receipt)
 		}
+	}
+}
+
+// StrandedNote is the kind of the record that goes before a receipt which came in a cut. It has the same body.
+const StrandedNote = wire.Missing
+
+func (r *Reporter) logReceipt(now role.Moment, receipt rules.Receipt) {
+	m := wire.Message{Kind: StrandedNote, Period: r.seat.Rules.Period(receipt.Epoch), Body: receipt.Pack()}
+	if !now.Connected {
+		if _, ok := r.disk.Append(m); !ok {
+			return
+		}
+		r.Strand(m)
+	}
+	m.Kind = wire.Receipt
+	if ref, ok := r.disk.Append(m); ok {
+		r.settle(receipt, ref)
+	}
+}
+
+// Strand takes a StrandedNote that is in the log.
+func (r *Reporter) Strand(m wire.Message) {
+	receipt, _ := rules.ReadReceipt(m.Epoch, m.Body) // One that cannot be read ends no attempt.
+	for a := range r.ends(receipt) {
+		a.book.records[a.record].stranded = true
 	}
 }
 

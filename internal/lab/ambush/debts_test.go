@@ -9,6 +9,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -268,4 +269,44 @@ func TestARenewalListsNothingThatHasBeenListedWithItsReport(t *testing.T) {
 			t.Fatalf("it was listed in epoch %d, and again in epoch %d with no new copy", first.CountedIn, e.CountedIn)
 		}
 	})
+}
+
+// The smaller side's holders restart once they have their receipts. A new version begins in the cut, and then all restart.
+func TestReportsFromBothSidesOfACutAreListedAfterRestartsAndANewVersion(t *testing.T) {
+	w := newTown(t, 24, 5*time.Second, func(s *roster.Sizes) { s.CommitteeSize, s.Window.Seconds = 12, 3600 })
+	item, side, other := w.item(evidence.Stamp, 0), w.Layout.Members(0)[:7], w.Layout.Members(1)
+	w.parted = func(a, b roster.ID) bool { return slices.Contains(side, a) != slices.Contains(side, b) }
+	w.relink()
+	w.run(6 * time.Second)
+	w.save(item, other[:3]...)
+	w.save(item, side[:3]...)
+	w.restart(side[:3]...)
+	w.change(w.Next(w.epoch() + 3))
+	w.run(12 * w.Genesis.Epoch)
+	for _, id := range w.Roster.IDs() {
+		w.restart(id)
+		w.run(time.Second / 2)
+	}
+	w.parted = nil
+	w.relink()
+	w.await("the listing", 8*w.Genesis.Epoch, func() bool { return w.certified(item, other...) })
+}
+
+// The last two copies come two epochs before the first two expire, to relays that stay cut off for eight.
+func TestCopiesThatMetWithinTheWindowAreListedAfterACutThatOutlastsIt(t *testing.T) {
+	if knownbug.Open(t, "Y40", `waited .* for the listing`) {
+		return
+	}
+	w := newTown(t, 7, 5*time.Second, func(s *roster.Sizes) { s.Window.Seconds = 60 })
+	item := w.item(evidence.Stamp)
+	w.save(item, 0, 1)
+	w.run(8 * w.Genesis.Epoch)
+	w.parted = func(a, b roster.ID) bool { return a != b && max(a, b) >= 5 }
+	w.relink()
+	w.run(2 * w.Genesis.Epoch)
+	w.deliver(item, 5, 6)
+	w.run(8 * w.Genesis.Epoch)
+	w.parted = nil
+	w.relink()
+	w.await("the listing", 8*w.Genesis.Epoch, func() bool { return w.certified(item, 0) })
 }
