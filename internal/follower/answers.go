@@ -56,11 +56,7 @@ func (*Follower) AskTally(clock.Time, evidence.Item, uint64) (question uint64, e
 
 // Certificate returns that of a listed item's entry.
 func (f *Follower) Certificate(item evidence.Item) (peer.Certificate, bool) {
-	entry, listed := f.feed.List.Certified(item)
-	if !listed {
-		return peer.Certificate{}, false
-	}
-	u, found := f.feed.Find(entry)
+	entry, u, found := f.feed.FindItem(item)
 	if r := f.rosters.Version(u.Version); r != nil {
 		f.open(r)
 	}

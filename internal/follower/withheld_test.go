@@ -34,9 +34,9 @@ func TestAFollowerIsNotCurrentUntilItHasTheList(t *testing.T) {
 	}
 	var wrong time.Duration
 	least := updates
-	for end := w.clock.Mono + time.Minute; w.entries() < updates && w.clock.Mono < end; w.tick() {
+	for end := w.clock.Mono + time.Minute; w.List().Entries() < updates && w.clock.Mono < end; w.tick() {
 		if w.current() {
-			wrong, least = wrong+params.Tick, min(least, w.entries())
+			wrong, least = wrong+params.Tick, min(least, w.List().Entries())
 		}
 	}
 	if wrong > 0 {
@@ -46,8 +46,8 @@ func TestAFollowerIsNotCurrentUntilItHasTheList(t *testing.T) {
 	for end := w.clock.Mono + 10*time.Second; !w.current() && w.clock.Mono < end; {
 		w.tick()
 	}
-	if !w.current() || w.entries() < updates {
-		t.Errorf("in the end it has %d of %d entries (current: %v)", w.entries(), updates, w.current())
+	if !w.current() || w.List().Entries() < updates {
+		t.Errorf("in the end it has %d of %d entries (current: %v)", w.List().Entries(), updates, w.current())
 	}
 }
 

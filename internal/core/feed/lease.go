@@ -29,12 +29,14 @@ type leases struct {
 
 // A crop has the entries of one update.
 type crop struct {
+	update  *record
 	entries []rules.Entry
-	// version is that of the head which names it.
+	// version is that of the head which names it, and named the earliest date of one that began its lease.
 	version uint64
-	// Both clocks must reach due. The wall's goes by the update's date, which is all that a peer has that catches up. So nothing
-	// that was shown is held again after a start. The other is for a current peer, since a lying proposer can backdate.
-	due clock.Time
+	named   time.Time
+	// due is when that ends by the monotonic clock, which no lying proposer can backdate. A peer that
+	// catches up has only the dates. All wait for those too, so nothing that was shown is held again after a start.
+	due time.Duration
 }
 
 func (f *Feed) lease() time.Duration { return params.Lease(f.owner.Genesis.Epoch) + params.HeadSpread }
@@ -42,7 +44,7 @@ func (f *Feed) lease() time.Duration { return params.Lease(f.owner.Genesis.Epoch
 // sow takes an update's entries, and the first whole head that names it.
 func (f *Feed) sow(head, update *record, entries []rules.Entry) {
 	f.List.Settle(entries...)
-	f.unled = append(f.unled, crop{entries, head.name.Version, clock.Time{Wall: update.time.Add(f.lease())}})
+	f.unled = append(f.unled, crop{update: update, entries: entries, version: head.name.Version})
 }
 
 // startLeases takes a whole head, after all that it names.
@@ -57,13 +59,18 @@ func (f *Feed) startLeases(head *record, since time.Duration) {
 	}
 	f.unled = slices.DeleteFunc(f.unled, func(c crop) bool {
 		if c.version <= f.led {
-			c.due.Mono = end
+			c.named, c.due = head.time, end
 			f.crops = append(f.crops, c)
 		}
 		return c.version <= f.led
 	})
+	for i, c := range f.crops { // Heads form no chain, so they can come in any order.
+		if head.time.Before(c.named) && head.time.After(c.named.Add(-params.Fresh)) && slices.Contains(head.names, c.update.name) {
+			f.crops[i].named = head.time
+		}
+	}
 	// Or a peer that catches up would hold a second copy of the list.
-	f.reap(clock.Time{Wall: head.time.Add(-2 * clock.Skew), Mono: since})
+	f.Reap(clock.Time{Wall: head.time.Add(-2 * clock.Skew), Mono: since})
 }
 
 // noteLead takes a whole head. Until a version has taken over, most members of the one before may be denying behind a cut.
@@ -99,10 +106,10 @@ func TakingOverBy(rosters *roster.Chain, panels func(*roster.Roster) *rules.Pane
 	}
 }
 
-// reap shows the crops that are due.
-func (f *Feed) reap(now clock.Time) {
+// Reap shows the crops that are due.
+func (f *Feed) Reap(now clock.Time) {
 	f.crops = slices.DeleteFunc(f.crops, func(c crop) bool {
-		due := now.Mono >= c.due.Mono && !now.Wall.Before(c.due.Wall)
+		due := now.Mono >= c.due && min(now.Wall.Sub(c.update.time), now.Wall.Sub(c.named)+params.Idle) >= f.lease()
 		if due {
 			f.List.Show(c.entries...)
 		}

@@ -2,7 +2,11 @@ package list
 
 // Clients see an item's new status later than the roles do: only once no other peer can deny it. Until then its entries are held.
 
-import "tallyfold.org/tallyfold/internal/rules/evidence"
+import (
+	"github.com/samber/lo"
+
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
 
 // Add merges entries into the list, and shows them at once.
 func (l *List) Add(entries ...Entry) {
@@ -92,4 +96,11 @@ func (l *List) Certified(item evidence.Item) (Entry, bool) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return l.best(keyOf(item), 0)
+}
+
+// Entries counts them all, held or shown.
+func (l *List) Entries() int {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return lo.SumBy(l.epochs, func(t *table) int { return t.used })
 }

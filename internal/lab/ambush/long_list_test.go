@@ -94,8 +94,8 @@ func TestAPeerThatCatchesUpByHashKeepsWhatItShowedAndServesNoFalseCertificate(t 
 		t.Fatalf("setting up: it was told %d lies, and has checked %d updates", lies, checked)
 	}
 	a.restart(victim)
-	if kept := slices.Collect(a.peers[victim].List().Counted); len(kept) != len(items) {
-		t.Fatalf("after a crash it lists %d of %d items", len(kept), len(items))
+	if kept := a.peers[victim].List().Entries(); kept != len(items) {
+		t.Fatalf("after a crash it lists %d of %d items", kept, len(items))
 	}
 	a.wipe(a.honest[1])
 	a.run(time.Minute)

@@ -26,7 +26,7 @@ func (n *world) submit(mate int, item evidence.Item, holders []roster.ID) {
 
 func (n *world) awaitAListing() {
 	n.Helper()
-	n.await("an update", 2*time.Second, func() bool { return slices.Collect(n.peers[peers-1].List().Counted) != nil })
+	n.await("an update", 2*time.Second, func() bool { return n.peers[peers-1].List().Entries() > 0 })
 }
 
 // Liars can prove more claims than updates have room for. A real item must be in the next one all the same.

@@ -1,0 +1,15 @@
+# A node that caught up skipped the lease (Y62, Y64)
+
+**Found by** a model that attacked the lease on real processes, and had not written it.
+
+**How it showed.** A split over a roster change healed for all but one node. Another said `popular` after 1.0 s, and that one denied until 2.7 s (Y64).
+
+**Cause.** A node that catches up goes by dates, and went by the update's alone. An update that had waited for a head had used its [lease](../the-lease.md) up.
+
+**Fix.** It goes by the date of the earliest head that began the lease too.
+
+**What is left** (Y62). Dates are read by the clock. With epochs of 8 s, a member whose clock was 2 s fast restarted in the lease, and showed what a cut-off follower denied.
+
+**Tests.** `TestAPeerThatCatchesUpWaitsForTheLeaseToo`.
+
+**Cost.** A proposer whose clock is fast delays a listing by as much.
