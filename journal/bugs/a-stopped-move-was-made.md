@@ -1,4 +1,4 @@
-# A `move` that was stopped was made anyway (R19)
+# A `move` that was stopped was made anyway (R19; U35, open)
 
 **How it showed.** `move` was interrupted, and its help said that the request then lapses. The authorities granted it. Given again,
 `move` reported success, and left the node listening on the old port. A `leave` that was interrupted was made too.
@@ -8,7 +8,7 @@ the address on the latest roster, which by then was the new one.
 
 **Fix.** An interrupted command withdraws its request from every authority. `move` compares `listen` with the address before the change.
 
-**What remains.** A ballot that has been signed cannot be recalled, and a command that is killed says nothing. The help and the error say that a vote under way may still grant it.
+**What remains.** A ballot that has been signed cannot be recalled, and a command that is killed says nothing. The help and the error say that a vote under way may still grant it (`service.TestAMoveThatIsTakenBackInMidVoteIsNotGranted`, expected to fail).
 
 **Tests.** `TestAnInterruptedRequestIsTakenBack`, `TestMoveGivenAgainMendsTheSettings` (internal/cli).
 

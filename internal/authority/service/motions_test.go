@@ -304,3 +304,23 @@ func TestAVotedSizeOutlastsANewAuthority(t *testing.T) {
 		t.Error("the new authority cannot withdraw its vote")
 	}
 }
+
+func TestAMoveThatIsTakenBackInMidVoteIsNotGranted(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "U35", `it is granted all the same`) {
+		return
+	}
+	m := newMeeting(t, 4)
+	services, mover := []*service{m.open(0), m.open(1), m.open(2), m.open(3)}, m.peers[0].Public()
+	for end := m.now.Add(4 * m.genesis.Epoch); services[0].session.Outcome() == nil && m.now.Before(end); m.poll(services...) {
+		for _, s := range services {
+			s.registry.Hold(change.Change{Kind: change.Move, Key: mover, Address: "moved.invalid:7400"}, m.now)
+		}
+	}
+	for _, s := range services {
+		s.withdraw(mover)
+	}
+	if m.sit(4, services...) {
+		t.Error("it is granted all the same")
+	}
+}
