@@ -45,3 +45,17 @@ func TestAFewClaimsDoNotHideThatAnItemWasPopular(t *testing.T) {
 		t.Errorf("it is %s, and remembered as %+v", got.Status, got.Remembered)
 	}
 }
+
+func TestAHeldListingMakesNoBatchStale(t *testing.T) {
+	f, node := servedFake(t)
+	held := stamped(0xcc)
+	f.list.Hold(list.Entry{Item: held, Count: 9, CountedIn: 7})
+	asked := []string{hex.EncodeToString(held.Fingerprint()), hex.EncodeToString(stamped(0xdd).Fingerprint())}
+	got := rulestest.Must(node.Lookups(t.Context(), asked, "stamp"))
+	if got.Stale || got.Results[0].Status != "stale" || got.Results[1].Status != "not_popular" {
+		t.Errorf("the batch gives %+v", got)
+	}
+	if alone := rulestest.Must(node.Lookups(t.Context(), asked[:1], "stamp")); !alone.Stale {
+		t.Errorf("alone it gives %+v", alone)
+	}
+}
