@@ -1,11 +1,14 @@
-# Heads are slow without the first proposers, or on a slow disk (U27): open
+# Heads are slow without the first proposers, or on a slow disk (U27)
 
 **Found by** [a test of paused proposers](twelve-paused-ranks-stopped-listing.md). A model that had not written the code measured it on real processes, at `32c8f12`.
 
 **How it showed.** With the twelve proposers among 36 paused or killed, each other node said `stale` of unlisted items for 18 to 28 s a minute. A node whose syncs took 2 s did so for 34 to 39 s. The promise is 5 s.
 
-**Cause, by reading.** Later ranks wait for `BareAfter` and then `Standby` before each head, which is longer than a firm head lasts. The slow disk's case is not traced.
+**Causes.** Later ranks waited for `BareAfter` and then `Standby` before each head, which is longer than a firm head lasts.
+And an update that comes during one sync waits for the next too, so for up to 4 s. After 3 s the node was stale.
 
-**Not tried.** Let the last firm head's proposer go on at `Idle`, whatever its rank.
+**Fix.** Once a later rank has made a head, it and those after it wait as the second rank and those after it do. While syncs keep ending, an update may wait until another node could show it: 5.5 s, or less where epochs are under 14 s. A disk that hangs shows after 3 s, as before.
 
-**Expected to fail:** `TestPeersStayCurrentWithoutTheFirstProposersOfHeads`, `TestAPeerWhoseSyncsTakeTwoSecondsStaysCurrent` (internal/lab/ambush).
+**Cost.** A node on a slow disk may show a count that is 2.5 s older. The first head after twelve ranks are lost, in each epoch, is as late as ever.
+
+**Tests.** `TestPeersStayCurrentWithoutTheFirstProposersOfHeads`, `TestAPeerWhoseSyncsTakeTwoSecondsStaysCurrent` (internal/lab/ambush).

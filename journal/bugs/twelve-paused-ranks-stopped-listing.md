@@ -8,6 +8,6 @@
 
 **Test.** `TestNoProposersCanStopTheRest` (`e2e/outside`). It had failed in every run, and passed three of three.
 
-**What is left.** Those heads are still slow, so such a network doubts what it has not listed for part of the time.
+Those heads were [made quicker later](heads-are-slow-without-the-first-proposers.md).
 
 **Found by** that test, before any release.

@@ -45,12 +45,12 @@ func (w *Witness) ballotTime(now role.Moment) time.Duration {
 }
 
 func (w *Witness) isDue(now role.Moment, rank, kind int) bool {
-	due, wait := w.due(now, rank, kind), w.wait(now, rank)
+	due, wait, place := w.due(now, rank, kind), w.wait(now, rank), w.place(now, rank)
 	// The later the rank, the more seldom it tries. Or after a long outage all would, all the time.
-	rest := min(now.Stretch(params.Idle), params.BallotLife) + wait*time.Duration(1+rank/params.Proposers)
+	rest := min(now.Stretch(params.Idle), params.BallotLife) + wait*time.Duration(1+place/params.Proposers)
 	ballot := min(w.ballotTime(now), params.Idle/2)
 	if w.leads(now, rank, kind) {
-		rest, wait = params.Idle, min(wait, time.Duration(rank+1)*params.HeadStep)
+		rest, wait = params.Idle, min(wait, time.Duration(place+1)*params.HeadStep)
 	} else { // Those that a leader has replaced get no more time for being slow.
 		ballot = min(now.Stretch(ballot), params.Idle)
 	}
@@ -69,11 +69,11 @@ func (w *Witness) isDue(now role.Moment, rank, kind int) bool {
 	return true
 }
 
-// leads says whether this witness is the first rank, or an early one that made the last head. It then proposes on time, though its last
+// leads says whether this witness is the first rank, or the one that made the last head. It then proposes on time, though its last
 // ballot is still open. So however long ballots take, heads come as often as ever, and no other rank has cause to join in.
 func (w *Witness) leads(now role.Moment, rank, kind int) bool {
 	h := w.book.Prompt(w.seat.Rules.Roster.Version, kind)
-	return rank == 0 || rank < params.Proposers && h != nil && h.Update().Proposer == w.seat.Self && now.Mono < h.Came+params.Silence && h.Update().Epoch == now.Epoch
+	return rank == 0 || h != nil && h.Update().Proposer == w.seat.Self && now.Mono < h.Came+params.Silence && h.Update().Epoch == now.Epoch
 }
 
 // slot is for when all are stale although heads are being proposed. More proposals would then only add to the load, so ranks take

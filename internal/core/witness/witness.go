@@ -97,7 +97,7 @@ func (w *Witness) due(now role.Moment, rank, kind int) time.Duration {
 		return now.Mono
 	case kind == rules.ClosingHead:
 		return max(w.closedAt, w.restedAt)
-	case kind == rules.FirmHead && rank < params.Proposers: // To later ranks, bare heads show that it is not proposers that are lacking.
+	case kind == rules.FirmHead && w.place(now, rank) < params.Proposers: // To later ranks, bare heads show that it is not proposers that are lacking.
 		return firm + params.Idle
 	case now.Pressed: // The next firm head is more likely late than impossible, and a bare one would be as late.
 		firm += min(w.ballotTime(now), params.Idle)
@@ -121,9 +121,26 @@ func (w *Witness) last(now role.Moment, rank, kind int) time.Duration {
 	return max(h.Made, h.Came-params.Idle) // Or several ranks would be overdue at once.
 }
 
+// place returns a rank's place in the queue. Where heads come from beyond the first twelve, the ranks from there on
+// move up beside the second, or each head would again wait for all that are gone. Those keep their own places.
+func (w *Witness) place(now role.Moment, rank int) int {
+	place := rank
+	for _, kind := range []int{rules.FirmHead, rules.BareHead} {
+		h := w.book.Prompt(w.seat.Rules.Roster.Version, kind)
+		if rank < params.Proposers || now.Mono > h.FreshUntil() || h.Signers().Epoch != now.Epoch {
+			continue
+		}
+		if by, _ := h.Signers().Rank(h.Update().Proposer); params.Proposers <= by && by <= rank {
+			place = min(place, rank-by+1)
+		}
+	}
+	return place
+}
+
 // wait returns how much longer than the first a rank waits.
 func (w *Witness) wait(now role.Moment, rank int) time.Duration {
-	if rank == 0 {
+	place := w.place(now, rank)
+	if place == 0 {
 		return 0
 	}
 	step := now.RoundTrip
@@ -131,5 +148,5 @@ func (w *Witness) wait(now role.Moment, rank int) time.Duration {
 		step *= 2
 	}
 	step = min(step, now.Stretch(params.HeadStep))
-	return time.Duration(rank+1)*step + time.Duration(rank/params.Proposers)*params.Standby
+	return time.Duration(place+1)*step + time.Duration(place/params.Proposers)*params.Standby
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -110,9 +109,6 @@ func (w *world) staleInAMinute(id roster.ID, strike func()) (stale time.Duration
 }
 
 func TestPeersStayCurrentWithoutTheFirstProposersOfHeads(t *testing.T) {
-	if knownbug.Open(t, "U27", `is stale for .* of a minute`) {
-		return
-	}
 	w := newTown(t, 36, 5*time.Minute)
 	ranks := w.Witnesses(1).Jurors
 	w.kill(ranks[:params.Proposers]...)
