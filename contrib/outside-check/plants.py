@@ -44,6 +44,12 @@ def forget_an_entry(h):
                 return
 
 
+def deny_a_shown_item(h: History) -> None:
+    flags = [a for a in calm(h, "lookup") if a.body["status"] == "popular"]
+    a = next(a for a in flags if min(h.shown[a.item, a.body["count"], a.body["counted_in"] + a.body.get("late_by", 0)].values()) < a.asked)
+    a.body["status"] = "not_popular"
+
+
 def keep_an_old_entry(h):
     a = next(calm(h, "list"))
     a.entries["stamp", "00"] = 9, a.body["epoch"] - 4
@@ -96,6 +102,7 @@ PLANTS = {
     "late": replay_a_listing,
     "kept": forget_an_entry,
     "complete": forget_an_entry,
+    "undenied": deny_a_shown_item,
     "receipts": drop_a_signer,
     "durable": lambda h: saved_report(h).body.update(state="pending"),
     "saves": lambda h: saved_report(h).body.update(state="pending"),

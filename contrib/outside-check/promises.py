@@ -114,6 +114,15 @@ def complete(h):
         yield from lacking(h, node, debts)
 
 
+@promise
+def undenied(h: History) -> Iterator[str | None]:
+    """Once any node has shown an entry, none denies it until it expires."""
+    entries = grouped(h.shown, lambda entry: entry[0])
+    for a in (a for a in h.answers["lookup"] if a.code == 200):
+        if any(min(h.shown[entry].values()) <= a.asked and a.body["epoch"] <= entry[2] + 3 for entry in entries[a.item]):
+            yield unless(a.body["status"] != "not_popular", f"node {a.node} denied {name(a.item)} {h.when(a.asked)}")
+
+
 def merkle_root(leaf, index, leaves, path):
     """RFC 6962, section 2.1.1."""
     if leaves == 1:

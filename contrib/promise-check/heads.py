@@ -95,12 +95,17 @@ def coverage(h: History) -> dict[str, set[tuple[str, int, int]]]:
 
 @rule
 def headed(h: History) -> Cases:
-    """head-1. A denial names a firm head, which is fresh, has a quorum, and is of the version that governed its time."""
+    """head-1. A denial names a firm head, which is fresh, has a quorum, and is of the version that governed its time.
+    Or it names a closing head of the version before, from the first 4 s after that."""
     for a in denials(h):
         head, true = Row(**a.body.get("head", {"kind": None})), False
-        if head.kind == "firm":
+        if head.kind in ("firm", "closing"):
             made, skew = head.time_ms / 1000, SKEW_S * bool(h.out(a.asked - FRESH_S, a.got, ["clock"]))
-            true = a.asked - FRESH_S - skew <= made <= a.got + skew and head.roster_version == h.version(h.epoch(made))
+            true = a.asked - FRESH_S - skew <= made <= a.got + skew
+            if head.kind == "firm":
+                true &= head.roster_version == h.version(h.epoch(made))
+            else:
+                true &= head.roster_version == h.version(h.epoch(made - 4.001)) == h.version(h.epoch(made)) - 1
             true &= head.votes >= quorum(len(h.record.rosters[head.roster_version].keys))
         yield both(true, lambda: f"node {a.node} denied an item {h.when(a.asked)} on {head}")
 
