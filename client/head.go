@@ -24,7 +24,7 @@ func (d *Digest) UnmarshalText(text []byte) error {
 // Head names a point of the list that most of the network's witnesses have signed.
 type Head struct {
 	Digest        Digest `json:"digest" doc:"In hex. GET /v1/head?digest= gives its signatures."`
-	Kind          string `json:"kind" enum:"bare,firm,closing" doc:"Only a firm head lets a node say not_popular."`
+	Kind          string `json:"kind" enum:"bare,firm,closing" doc:"A node says not_popular only on a firm head, or for a few seconds after a roster change on a closing one."`
 	TimeMS        int64  `json:"time_ms" doc:"When it was proposed, in Unix milliseconds."`
 	RosterVersion uint64 `json:"roster_version" doc:"The roster from which the witnesses were drawn."`
 	Votes         int    `json:"votes" doc:"How many of them signed."`

@@ -294,7 +294,6 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | Y1, Y3 | [A second gateway's stamp passed for a repeat](bugs/a-second-gateways-stamp-passed-for-a-repeat.md) |
 | B1 | [A node that was restored from a slow backup forgot past listings](bugs/a-slow-backup-forgot-past-listings.md) |
 | | [A slow start dates mail too late (U3, L130 e): open](bugs/a-slow-start-dates-mail-too-late.md) |
-| | [A soak seed leaves all peers stale (U45): open](bugs/a-soak-seed-leaves-all-stale.md) |
 | H1 | [A stale tally had a count](bugs/a-stale-tally-had-a-count.md) |
 | Q5 | [A stalled jury was forgotten every third epoch](bugs/a-stalled-jury-was-forgotten.md) |
 | U17 | [A starting node listened, but did not answer](bugs/a-start-synced-each-file-in-turn.md) |
@@ -319,7 +318,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | U42 | [Replacing disks in turn lost past listings](bugs/disks-replaced-in-turn-lost-past-listings.md) |
 | C5 | [Followers left no room for their own fetches](bugs/followers-leave-no-room-for-their-fetches.md) |
 | W5 | [On full disks, a listing's only copy was deleted](bugs/full-disks-deleted-a-listings-only-copy.md) |
-| | [Heads are slow without the first proposers, or on a slow disk (U27): open](bugs/heads-are-slow-without-the-first-proposers.md) |
+| | [Heads are slow without the first proposers, or on a slow disk (U27)](bugs/heads-are-slow-without-the-first-proposers.md) |
 | W7, H4, G2 | [Late copies never raised a count](bugs/late-copies-raised-no-count.md) |
 | J1 | [Founders that started after two reseeds waited for the last one](bugs/late-founders-waited-for-the-last.md) |
 | O9, Y2, Y4, J2, J5, J8 | [Late mail died with its id, key or roster version](bugs/late-mail-died-with-its-id-key-or-version.md) |
@@ -334,7 +333,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | | [Old reports that came after a renewal woke no prover](bugs/old-reports-after-a-renewal-woke-no-prover.md) |
 | | [One `clear` by a busy authority makes every follower stale (C10): open](bugs/one-clear-makes-followers-stale.md) |
 | V2 | [One host could freeze a follower](bugs/one-host-could-freeze-a-follower.md) |
-| | [One sound witness too few leaves peers stale (U19): open](bugs/one-sound-witness-too-few.md) |
+| | [One sound witness too few leaves peers stale (U19, U45): open](bugs/one-sound-witness-too-few.md) |
 | O15 | [One version could replace every member](bugs/one-version-replaced-every-member.md) |
 | F26, F28 | [`Received` lines were misread, or believed of strangers](bugs/received-lines-were-misread.md) |
 | W6, H13, G4 | [Renewals beyond a quota were skipped for good](bugs/renewals-beyond-a-quota-were-skipped.md) |
@@ -354,7 +353,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | E27, X8 | [The export had a listing twice, and no SOA](bugs/the-export-had-a-listing-twice.md) |
 | E10 | [The trap split a spam, and bounced it](bugs/the-trap-split-and-bounced-a-spam.md) |
 | J23 | [Two reboots, with two of seven away, stopped all tallies](bugs/two-reboots-stopped-all-tallies.md) |
-| | [Two tests pass only at their own moments (U46): open](bugs/two-tests-pass-only-at-their-own-moments.md) |
+| | [Two tests pass only at their own moments (U46)](bugs/two-tests-pass-only-at-their-own-moments.md) |
 | C1 | [Undoing one fingerprint took back requests for whole messages](bugs/undoing-a-fingerprint-took-back-messages.md) |
 | F21, F33, F34 | [Undoing one file took back another with the same words](bugs/undoing-one-file-took-back-another.md) |
 | V7 | [`verify` called a twin's copy saved](bugs/verify-called-a-twins-copy-saved.md) |

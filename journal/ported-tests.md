@@ -149,3 +149,4 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `pleas.TestOthersPleasCountUntilTheyHaveNoVoiceAndAreKeptForTheirReturn` (B3) | a leaver's plea no longer counts | It wanted the plea out of the book, where it now stays to be passed on. The plea now has a request, which must count before the leave and not after | not yet read |
 | `clearing.TestSnapshotsDoNotVouchForEachOthersClearings` (P66) | as named | Its mark is off. Its members start as rebooted, which is what a real node finds. What is left has a marked test | not yet read |
 | `halfAway`, for `service.TestNobodyIsAbsentWhileTheDoorClosesConnections` and `TestAStrangerCannotPutOffTheRecoveryFromAnExodus` | as named | They demanded that three of six be dropped with no operator, which is R16. The operator now gives that word before each ballot, in the flood too. The assertions are the same | not yet read |
+| `ambush.TestAHeadThatIsDatedAheadMustCoverMore` | as named | Its timely head left out an update that an honest head had named, which [no witness allows any more](bugs/liars-gave-heads-that-left-a-listing-out.md). Honest proposals are now dropped. Its times and assertions are the same | |

@@ -54,7 +54,7 @@ func (n *node) startLocal(ctx context.Context, running *sync.WaitGroup) {
 	n.distrustLeavers()
 	past := func() []rules.Ref {
 		if standing, _ := n.driver.Standing(); standing.Head != nil {
-			return standing.Head.Update().Past
+			return standing.Head.Past
 		}
 		return nil
 	}

@@ -1,11 +1,25 @@
-# One sound witness too few leaves peers stale (U19): open
+# One sound witness too few leaves peers stale (U19, U45): open
 
-**Found by** [the third soak](../long-soak-third.md), in seeds 8300796, 8301476 and 8310321.
+**Found by** [the third soak](../long-soak-third.md), and seed 88 by a model that ran seeds 1 to 500.
 
-**How it shows.** All three still fail under protocol 7. In the first, all 21 honest peers are stale, some for 39 s of a minute, and none of eight items is listed in time. In the others, six and four peers are stale for 8 to 13 s.
+**How it shows.** Peers say `stale` of unlisted items for up to 39 s of a minute, with no excuse. They go on flagging, but the checker counts no list that is stale, so promise 1 fails too.
 
-**Cause,** as traced then. A fifth restart or are wiped, and liars give no votes. One witness too few is sound, so only bare heads come. That is [N85](a-power-cut-leaves-nodes-in-doubt.md), but the promises excuse it only from one more peer on. The late listings are not traced.
+**Cause.** We logged every head of the four seeds. In each the members are odd in number, and the honest ones that kept running are one short of a majority.
 
-**No fix was tried.**
+| seed | members | liars | honest, and restarted | sound votes at most |
+|---|--:|--:|--:|--:|
+| 88 | 47 | 15, who vote late | 9 | 23 |
+| 8300796 | 31 | 10, silent | 6 | 15 |
+| 8301476 | 29 | 9, who vote only for their own heads | 6 | 14 honest ones |
+| 8310321 | 19 | 6, silent | 4 | 9 |
 
-**Expected to fail:** `TestTheSeedWithOneSoundWitnessTooFew` (internal/lab/sim).
+So the silent and the restarted are a majority, which could have listed something during the outage. That is [P42](half-of-the-neighbours-were-no-majority.md), with liars in place of the absent. The promises excuse a doubt only from one peer more.
+
+**Two attempts,** with each of which all four seeds pass:
+
+| tried | outcome |
+|---|---|
+| A firm head takes one sound vote fewer, and half of the neighbours vouch | A wrong answer. `TestAllButAMajorityDoNotVouchForWhatThatHasShown` has the numbers of the last seed, with honest peers for the silent ones. What they had shown is denied |
+| That, and a bare head takes one vote more | In that test a bare majority flags nothing any more. It breaks promise 5 to keep promise 4, and no flags are worse than no denials |
+
+**Expected to fail:** `TestTheSeedWithOneSoundWitnessTooFew`, `TestTheSeedWithLateLiarsAndOneSoundWitnessTooFew` (internal/lab/sim).

@@ -27,8 +27,12 @@ func (b Book) Stores() bool {
 // CaughtUp says whether the peer has been level with its neighbours since its start. Until then it may lack what it once had.
 func (b Book) CaughtUp() bool { return b.caughtUpIn != 0 }
 
-// due says whether a head of an epoch can name a record, which has been held since a time.
+// due says whether a head of an epoch can name a record, which has been held since a time. An update that a head has named is due
+// sooner, as a head that left it out would be a new lease to deny it. But not at once, or liars could spoil any ballot with a hoarded head.
 func (b Book) due(r *record, epoch uint64, since time.Duration) bool {
+	if r.namer != nil && r.namer.trusted {
+		since += params.OweAfter - params.NameAfter
+	}
 	return r.since <= since && r.name.Epoch <= epoch && r.name.Epoch+rules.Retain >= epoch && b.valid(r)
 }
 

@@ -8,6 +8,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 )
 
 // catchUp is how a feed gets from a start, or from gaps, to having what its neighbours have.
@@ -21,7 +22,7 @@ type catchUp struct {
 	levelWithMost milestone
 	// These are for verdict.Evidence.
 	vouched, vouchedByHalf, levelWithAll milestone
-	vouchedLately                        bool
+	vouchedLately, hearsNoQuorum         bool
 	// levelWithNearlyAll says that no more neighbours are missing than ordinary churn explains.
 	levelWithNearlyAll bool
 
@@ -60,6 +61,7 @@ func (f *Feed) FindGaps(now role.Moment, r *roster.Roster, neighbours []roster.I
 	f.vouchedLately = c.lately > 0 && 2*(c.vouching-c.lately) < c.all
 	f.levelWithNearlyAll = c.all-c.level <= c.all/params.CutShare
 	_, isMember := r.Member(f.owner.Self)
+	f.hearsNoQuorum = isMember && c.all == r.Len()-1 && c.heard+1 < rules.Quorum(r.Len(), r.Len())
 	f.Standing.Gaps = f.hasGaps(now, c, isMember && c.level == r.Len()-1)
 	wasOutvoted := f.outvoted
 	if f.outvoted = !f.Standing.Gaps && 2*(c.level+c.lingering) < c.all; wasOutvoted && !f.outvoted {
@@ -70,9 +72,9 @@ func (f *Feed) FindGaps(now role.Moment, r *roster.Roster, neighbours []roster.I
 	}
 }
 
-// A comparison counts a peer's neighbours: those that it is level with, and those of them that say they are sound.
+// A comparison counts a peer's neighbours: those that it hears, that it is level with, and that also say they are sound.
 type comparison struct {
-	all, level, vouching int
+	all, heard, level, vouching int
 	// lately counts those that vouch only because what they may have lost has just expired.
 	lately int
 	// lingering counts the others that were level until their links were reset. They keep a list from having gaps, but end none.
@@ -86,6 +88,9 @@ type comparison struct {
 func (f *Feed) compare(now role.Moment, neighbours []roster.ID, heard func(roster.ID) bool) comparison {
 	c := comparison{all: len(neighbours)}
 	for _, id := range neighbours {
+		if heard(id) || f.Lingers(now.Mono, id) {
+			c.heard++
+		}
 		if !heard(id) || !f.Updates.Level(now.Mono, id) {
 			if heard(id) && f.disputing(now.Mono, id) {
 				c.disputing++

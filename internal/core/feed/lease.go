@@ -73,6 +73,19 @@ func (f *Feed) startLeases(head *record, since time.Duration) {
 	f.Reap(clock.Time{Wall: head.time.Add(-2 * clock.Skew), Mono: since})
 }
 
+// prolongLeases takes a new firm head. Ballots overlap, so it may leave out what another has named.
+func (f *Feed) prolongLeases(head *record, came time.Duration) {
+	if len(f.crops) == 0 || f.Standing.Stale(f.Standing.judgedAt) != "" {
+		return
+	}
+	owed := f.coverAnew(head.names)
+	for i, c := range f.crops {
+		if len(owed) > 0 && c.update.place >= owed[0].place && c.update.visited != f.visit {
+			f.crops[i].due = max(c.due, came+f.lease())
+		}
+	}
+}
+
 // noteLead takes a whole head. Until a version has taken over, most members of the one before may be denying behind a cut.
 func (f *Feed) noteLead(head *record) {
 	switch {

@@ -22,6 +22,7 @@ const (
 	NoFirmHead = "too few sound witnesses have signed a head"
 	Unsound    = "no head yet shows that this node has lost nothing"
 	WasCutOff  = "no head has come since this node was cut off"
+	NoQuorum   = "this node hears too few of the witnesses"
 )
 
 // Head is a head that has been checked, and is whole on the peer's disk. It never changes.
@@ -29,6 +30,8 @@ type Head struct {
 	rules.VerifiedUpdate
 	// Made and Came are when it was proposed and when it came, by the monotonic clock. Made is never the later.
 	Made, Came time.Duration
+	// Past is its own. A closing head has none, and keeps that of the head before.
+	Past []rules.Ref
 }
 
 // FreshUntil returns when a head, or none, stops keeping a list current.
@@ -59,6 +62,9 @@ type Evidence struct {
 
 	// Connected says that most neighbours are heard, and bear the clock out.
 	Connected bool
+	// HearsNoQuorum says that all members are its neighbours, and that those it hears could not make a firm head.
+	// One that comes all the same was signed behind a cut too, and liars who bridge that can pick which heads cross.
+	HearsNoQuorum bool
 	// Vouched says that the peer has synced what most of its neighbours have, and that those say they are sound.
 	// VouchedByHalf says that they are half of the whole network, and LevelWithAll that it has synced what every neighbour has.
 	Vouched, VouchedByHalf, LevelWithAll bool
@@ -188,6 +194,8 @@ func (v Verdict) doubt(e Evidence) string {
 		return Unsound
 	case e.Firm.Made < v.cutOffAt && !e.Vouched:
 		return WasCutOff
+	case e.HearsNoQuorum:
+		return NoQuorum
 	}
 	return ""
 }

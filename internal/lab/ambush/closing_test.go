@@ -98,3 +98,26 @@ func TestTheRestDenySoonAfterAnExodusAndAReseed(t *testing.T) {
 		})
 	}
 }
+
+// Machines are slow and clocks up to 2 s wrong, so a closing head and the next firm one together take longer than a head lasts.
+func TestARosterChangeMakesNoWaveOfStale(t *testing.T) {
+	for _, every := range []time.Duration{0, 300 * time.Millisecond} {
+		t.Run(fmt.Sprint("ticks of ", every), func(t *testing.T) {
+			w := newTown(t, 36, 20*time.Second, func(s *roster.Sizes) { s.Links = 24 })
+			all, next, rare := w.Roster.IDs(), w.Network, w.item(evidence.Stamp)
+			for id, p := range w.peers {
+				p.ahead, p.tickEvery = time.Duration(id*7%36)*time.Second/9-2*time.Second, every
+			}
+			for from := uint64(3); from < 8; from++ {
+				next = next.Next(from)
+				w.giveVersion(next, all...)
+			}
+			w.run(30 * time.Second)
+			var stale time.Duration
+			w.during(5*w.Genesis.Epoch, func() { stale += step * time.Duration(w.verdicts(rare, all...)["stale"]) })
+			if stale > 0 {
+				t.Errorf("over five changes, the peers were stale for %v in all", stale)
+			}
+		})
+	}
+}

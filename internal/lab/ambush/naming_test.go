@@ -118,6 +118,7 @@ func TestAHeadGetsNoVoteIfItLeavesOutOrMakesUp(t *testing.T) {
 // Or it could let peers deny an entry for 25 s, and not 21.
 func TestAHeadThatIsDatedAheadMustCoverMore(t *testing.T) {
 	s := besiege(t)
+	s.Drop(scene.Heads, scene.From(s.honest...)) // Once a head has named the update, none may leave it out.
 	s.say(s.crew[0], s.hoarded(0, s.entry()).Message(), s.honest...)
 	s.run(params.OweAfter - 3*time.Second)
 	votes := func(ahead time.Duration) int {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -110,9 +109,6 @@ func TestWipedPeersFetchAllThatTheLastHeadCovers(t *testing.T) {
 }
 
 func TestAPeerWhoseSyncsTakeTwoSecondsStaysCurrent(t *testing.T) {
-	if knownbug.Open(t, "U27", `is stale for .* of a minute`) {
-		return
-	}
 	w := newTown(t, 12, 5*time.Minute)
 	p, steps, syncing := w.peers[11], 0, time.Duration(0)
 	p.diskHangs = true

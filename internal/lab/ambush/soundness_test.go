@@ -1,10 +1,13 @@
 package ambush
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -184,6 +187,42 @@ func TestRestartsInTurnAreNoOutage(t *testing.T) {
 			}
 		})
 	}
+}
+
+// With a member away, an outage lasts until all that could have been lost has expired, wherever in an epoch it begins.
+func TestAnOutageEndsOnceAllThatItCouldHaveLostHasExpired(t *testing.T) {
+	const epoch = 30 * time.Second
+	for peers, restarted := range map[int]int{3: 1, 12: 11} {
+		for phase := time.Duration(0); phase < epoch; phase += 3700 * time.Millisecond {
+			t.Run(fmt.Sprint(peers, "/", phase), func(t *testing.T) {
+				w := newTown(t, peers, epoch)
+				up := w.Roster.IDs()[1:]
+				w.kill(0)
+				w.run(10*time.Second + phase)
+				w.kill(up[:restarted]...)
+				w.run(2 * time.Second)
+				w.restart(up[:restarted]...)
+				lostIn := w.Genesis.EpochAt(w.wall().Add(2 * clock.Skew))
+				w.runIntoEpoch(lostIn + rules.Retain + 1)
+				w.awaitDenials(params.Idle+time.Second, up...)
+			})
+		}
+	}
+}
+
+// Nine of 19 run on, four come back with empty disks, and six are silent. The soak has such seeds, in which the silent ones lie and nothing is lost.
+// Here they are honest, and were a majority with the four.
+func TestAllButAMajorityDoNotVouchForWhatThatHasShown(t *testing.T) {
+	w := newTown(t, 19, 11*time.Second)
+	all, item := w.Roster.IDs(), w.item(evidence.Stamp)
+	wiped, majority := all[9:13], all[9:]
+	w.Drop(scene.Across(majority...))
+	w.deliver(item, majority...)
+	w.await("the listing", 15*time.Second, func() bool { return w.flagged(item, majority...) })
+	w.kill(majority...)
+	w.LiftAll()
+	w.wipe(wiped...)
+	w.denyNothing(w.Genesis.Epoch, item, all[:13])
 }
 
 func hasEntries(m wire.Message) bool { return len(rulestest.Must(rules.ReadUpdate(m)).Entries) > 0 }

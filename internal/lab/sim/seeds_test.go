@@ -99,9 +99,6 @@ func TestTheSeedWithThreeRosterChangesInARow(t *testing.T) {
 		t.Skip("the seed takes half a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "T130", `did not begin an unbroken epoch`) {
-		return
-	}
 	h, err := RunSeed(t.Context(), 8120105)
 	needNoViolation(t, h, err)
 }
@@ -129,13 +126,13 @@ func TestTheSeedWhoseClaimsTheCheckerDatesTooLate(t *testing.T) {
 	needNoViolation(t, h, err)
 }
 
-// Every honest peer is stale, with no fault that excuses it.
-func TestTheSeedThatLeavesAllStaleForNoKnownReason(t *testing.T) {
+// Nine of 47 are wiped, and the 15 liars vote too late.
+func TestTheSeedWithLateLiarsAndOneSoundWitnessTooFew(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the seed takes up to half a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "U45", `stale or silent`) {
+	if knownbug.Open(t, "U19", `stale or silent`) {
 		return
 	}
 	h, err := RunSeed(t.Context(), 88)

@@ -42,7 +42,7 @@ func Now(n Node) Moment {
 		m.Epoch = max(m.Epoch, oldest+rules.Retain)
 	}
 	// A doubt ends in a tick too, a moment before the node publishes the head that has ended it.
-	if h := standing.Head; h != nil && h.Update().Jury != rules.FirmHead {
+	if h := standing.Head; h != nil && h.Update().Jury == rules.BareHead {
 		m.Doubt.Why, m.Doubt.Of = cmp.Or(m.Doubt.Why, witnessed.NoFirmHead), func(evidence.Item) bool { return true }
 	}
 	return m

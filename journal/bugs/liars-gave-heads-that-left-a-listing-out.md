@@ -1,0 +1,24 @@
+# Liars gave a node heads that left a listing out (U7): narrowed
+
+**Found by** the model that wrote [the lease](../the-lease.md), by reading.
+
+**How it showed.** In virtual time, a third of the honest peers reach the rest only through liars. Those have both sides sign heads that leave a new update out, and give them to the small side alone. It denied the item for up to 6.8 s after the rest had shown it.
+
+**Cause.** A witness let a head leave out whatever it had had for under 8 s, even if another head had named that, and its lease was running.
+
+**Fix.** Such an update is now owed after 2 s. And where all are neighbours, a node denies only while it hears a quorum.
+
+| longest denial of two runs | before | after |
+|---|--:|--:|
+| 34 peers, heads dated 4 s ahead | 6.2 s | none |
+| 72 peers, true dates | 6.8 s | 1.7 s |
+| 72 peers, heads dated 4 s ahead | 6.2 s | 4.7 s |
+
+**What failed.** Owing it at once left 0.8 s with true dates. But a hoarded head, shown to the voters and not to the proposer, then spoils any ballot: `TestHoardsShownToSomeJurorsMakeNobodyStale` failed. Owing what one has only voted for would be easier still to abuse.
+
+**What is left.** A head that is signed just before the update is named may be dated 4 s ahead, and is fresh for 9 s. Honest clocks and slow ballots need both. That outlasts the lease by about 7 s at worst, and only a longer lease ends it.
+In a sparse network a node cannot ask for a quorum of its neighbours: by arithmetic, with 38% out of play a fifth would be stale.
+
+**Cost.** None was seen.
+
+**Tests.** `TestNoHeadLeavesOutWhatAnEarlierOneNames`, `TestWhereAllAreNeighboursNobodyBehindLiarsDeniesAShownItem`. **Expected to fail:** `TestHeadsThatAreDatedAheadLetNobodyDenyAShownItem` (internal/lab/ambush).
