@@ -40,7 +40,7 @@ func (n *node) addClearings(m peer.Machine, now clock.Time) peer.Machine {
 	store := pleas.Open(n.home.Dir, network, c.book, pleader{n, c.exchange}, n.log)
 	n.local.Clearings, n.local.Pleas, c.save = c.book, store, store.Changed
 	c.exchange.Intact, c.exchange.Follows, c.exchange.Self = store.Intact(n.lostData), !n.role.member, n.role.id
-	c.exchange.Rebooted, c.exchange.Lot = n.rebooted, rand.Uint()
+	c.exchange.Rebooted, c.exchange.Lot = store.Rebooted(n.rebooted), rand.Uint()
 	return c
 }
 

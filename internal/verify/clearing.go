@@ -29,6 +29,9 @@ func (v Verifier) clearing(c client.ClearingCertificate) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if !v.genesis.StartOf(under.Roster.FromEpoch).Before(c.Until) {
+		return "", fmt.Errorf("it ends before roster %d began", c.RosterVersion)
+	}
 	book := clearing.NewBook(clearing.NewVoices(v.genesis, v.rosters, under.Roster), c.Until.Add(-time.Second))
 	for _, encoded := range c.Pleas {
 		p, err := clearing.Read(v.network, encoded)
@@ -62,6 +65,12 @@ func (v Verifier) clearing(c client.ClearingCertificate) (string, error) {
 	var signers []string
 	for _, p := range a.Proof {
 		signers = append(signers, p.Signer.String())
+	}
+	if err := v.heldToItsEnd(all); err != nil && unbacked == 0 {
+		return "", err
+	} else if err != nil {
+		return fmt.Sprintf("%x was cleared under roster %d, at the request of %s. Whether that outlasted the roster is NOT checked, since it names %d more askers without their pleas",
+			key, c.RosterVersion, strings.Join(signers, ", "), unbacked), nil
 	}
 	since := "Only a node can tell whether any has since undone that"
 	if v.now.Unix() >= a.Until {
@@ -97,7 +106,7 @@ func compareAskers(c client.ClearingCertificate, a clearing.Account) (unbacked i
 	return len(c.Askers) - len(signed.Askers), nil
 }
 
-// heldInItsTime refuses askers who were enough only under a version that had ended when they asked, or were too few by its end, or are now.
+// heldInItsTime refuses askers who were enough only under a version that had ended when they asked.
 func (v Verifier) heldInItsTime(a clearing.Account) error {
 	next := v.rosters.Version(a.Voices.Version + 1)
 	for _, asker := range a.Askers {
@@ -105,6 +114,11 @@ func (v Verifier) heldInItsTime(a clearing.Account) error {
 			return fmt.Errorf("%v asked after roster %d had ended", asker.Plea.Signer, a.Voices.Version)
 		}
 	}
+	return nil
+}
+
+// heldToItsEnd refuses askers who are too few now, or were when their requests expired.
+func (v Verifier) heldToItsEnd(a clearing.Account) error {
 	last, _ := v.governing(v.genesis.EpochAt(time.Unix(min(v.now.Unix(), a.Until-1), 0)))
 	if last.Version <= a.Voices.Version {
 		return nil

@@ -46,15 +46,16 @@ func TestClearings(t *testing.T) {
 		tamper         func(*file)
 		want           string
 	}{
-		"untouched":                            {5, 6, untouched, "valid: 0000"},
-		"dated before the growth, and expired": {5, 100_000, untouched, "too few under roster 2"},
-		"another asker":                        {5, 6, func(c *file) { c.Askers[0].Member = new(uint32(4)) }, "not those of its pleas"},
-		"an asker's reason":                    {5, 6, func(c *file) { c.Askers[1].Reason = "paid" }, "not those of its pleas"},
-		"the reason":                           {5, 6, func(c *file) { c.Reason = "paid" }, "not those of its askers"},
-		"the number":                           {5, 6, func(c *file) { c.Authorities++ }, "not those of its askers"},
-		"an asker with no plea":                {5, 6, func(c *file) { c.Askers, c.Members = append(c.Askers, c.Askers[0]), 3 }, "NOT checked"},
-		"asked after the growth":               {12, 100_000, untouched, "after roster 1 had ended"},
-		"ended by the growth":                  {5, 12, untouched, "too few under roster 2"},
+		"untouched":                                {5, 6, untouched, "valid: 0000"},
+		"dated before the growth, and expired":     {5, 100_000, untouched, "too few under roster 2"},
+		"another asker":                            {5, 6, func(c *file) { c.Askers[0].Member = new(uint32(4)) }, "not those of its pleas"},
+		"an asker's reason":                        {5, 6, func(c *file) { c.Askers[1].Reason = "paid" }, "not those of its pleas"},
+		"the reason":                               {5, 6, func(c *file) { c.Reason = "paid" }, "not those of its askers"},
+		"the number":                               {5, 6, func(c *file) { c.Authorities++ }, "not those of its askers"},
+		"an asker with no plea":                    {5, 6, func(c *file) { c.Askers, c.Members = append(c.Askers, c.Askers[0]), 3 }, "NOT checked"},
+		"asked after the growth":                   {12, 100_000, untouched, "after roster 1 had ended"},
+		"stored with too few pleas for the growth": {5, 12, func(c *file) { c.Askers, c.Members = append(c.Askers, c.Askers[0]), 3 }, "was cleared under roster 1"},
+		"ended by the growth":                      {5, 12, untouched, "too few under roster 2"},
 	} {
 		if got := verifyClearing(tc.asked, 10, tc.checked, tc.tamper); !strings.Contains(got, tc.want) {
 			t.Errorf("%s: got %q, want %q", name, got, tc.want)
@@ -96,4 +97,19 @@ func ask(w *rulestest.Network, book *clearing.Book, id roster.ID, key []byte, no
 	author := clearing.Author{Network: w.Network, Signer: clearing.Signer{Member: id}, Key: w.Key(id), Roster: 1}
 	change := rulestest.Must(clearing.NewChange([][]byte{key}, "wanted", now, life, false))
 	rulestest.Must(0, book.Put(rulestest.Must(author.Revise(nil, now, change))))
+}
+
+// Two of six ask, and it takes three. One leaves after their requests have expired.
+func TestALaterAndSmallerRosterClearsNothingThatHadExpired(t *testing.T) {
+	w, key := rulestest.NewWith(sig.NewEd25519(), 6), make([]byte, 20)
+	shrunk := w.Next(500, func(d *roster.Draft) { _ = d.Leave(5) })
+	chain := rulestest.Must(roster.NewChain(w.Genesis, w.Network, w.Roster, shrunk.Roster))
+	book := clearing.NewBook(clearing.NewVoices(w.Genesis, chain, shrunk.Roster), w.Genesis.Start)
+	for id := range roster.ID(2) {
+		ask(w, book, id, key, w.Genesis.Start, time.Hour)
+	}
+	file := answer.ClearingCertificate(client.Standing{}, w.Network.ID, book.Account(string(key)))
+	if shown, err := verify.New(w.Genesis, chain, w.Genesis.StartOf(1000)).File(rulestest.Must(json.Marshal(file))); err == nil {
+		t.Error(shown)
+	}
 }

@@ -8,6 +8,8 @@
 
 **Fix.** An added authority begins with a vote for each unusual size in force. `vote` refuses a size that cuts the window, until that has been shortened by a vote of its own.
 
-**Tests.** `TestAVotedSizeOutlastsANewAuthority` (internal/authority/service), `TestNoVoteForAnotherSizeCutsTheWindow` (internal/authority/change).
+A tester of this fix voted for `sample=7` among seven, which cut the window at the next join (J64). The check is now made for every version, and such a size gives way.
+
+**Tests.** `TestAStandingSizeGivesWayToTheWindow`, `TestAVotedSizeOutlastsANewAuthority` (internal/authority/service), `TestNoVoteForAnotherSizeCutsTheWindow` (internal/authority/change).
 
 **Cost.** An authority that is added offline also votes for the sizes that were meant for that version alone.

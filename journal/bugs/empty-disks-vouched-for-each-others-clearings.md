@@ -17,6 +17,8 @@ Every power cut after which one member stays away would then stop all listing fo
 
 **Snapshots.** A node can tell a reboot from a restart, as it does for its reports. After one it is not whole while over 38% are away, when no listing is owed anyway (`TestSnapshotsDoNotVouchForEachOthersClearings`, `TestAPowerCutWhileAThirdAreSilentHoldsNoAnswerBack`). So three of five that come back from a power cut flag nothing for four epochs, or until a fourth does.
 
+A tester of this fix found that one more restart ended the doubt (J62). It is now noted on disk, as a loss is (`pleas.TestARestartDoesNotHideAReboot`).
+
 **What remains.** With fewer away, or after those epochs, snapshots still vouch for each other. They look just like a power cut beside silent liars.
 
 **Expected to fail,** for that: `TestSnapshotsVouchForNothingHoweverLongTheRestAreAway`.

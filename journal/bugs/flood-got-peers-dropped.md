@@ -28,7 +28,7 @@ The price: an exodus of between a half and two thirds now needs the operators, a
 **A split in halves still did.** A cut that parts 150 honest peers from the authorities and from the other 50, while 100 liars keep quiet about them, gives the authorities the very messages of an exodus of half.
 A model that judged the known issues again stopped the clock whenever liars could be most of those who check in. No exodus of over a third then ends without operators.
 We limit the number of drops instead. Of those 300, 100 go. If it was an exodus, 150 of 200 run, and the network works again by itself. If it was a cut, liars are half, and not most.
-Each authority counts drops against newcomers, so cuts in turn gain nothing, and a version has no more drops than each of a quorum of its ballots. `authority absent --gone` takes the silent and the dropped out of that count, and so does a version that drops more.
+Each authority counts drops against newcomers, so cuts in turn gain nothing, and a version has no more drops than each of a quorum of its ballots. `authority absent --gone` takes the silent and the dropped out of that count. At first any version that removed more silent members did so too. A tester of this fix showed that expelling one then let a further third be dropped (J65: `TestExpellingASilentMemberMakesNoRoomForMoreDrops`).
 The price: a network that shrinks by over a third through absence keeps its further dead members until its operators give that word. Without it, an exodus of half can also end up to four epochs later, since the rest doubt for so long after a long cut while any member is away (A60).
 We first blamed that for a failed run of the growth test, with 20 nodes on three cores. But the code from before this change fails there at the same step.
 

@@ -10,6 +10,8 @@
 
 A third tester joined a request with one that was made after it had expired (F58). Only those made before the clearing's end now count (`TestRequestsThatNeverMetClearNothing`).
 
+A tester of these fixes named a smaller roster that began after the requests had expired (J60), which is now refused (`TestALaterAndSmallerRosterClearsNothingThatHadExpired`). And a true file of 32c8f12 was refused after a join, as it has only the pleas that its own roster took (J61). It now passes as evidence of that roster's time alone.
+
 **What remains.** A stored file may name more askers than it has pleas. It still passes, and `verify` says that those are not checked. Signers who were enough under an old roster can still date both a request and its end in that roster's time. That gives the bytes of a true file, so only refusing true ones would stop it (`TestAThirdCannotMakeUpAClearingFromWhenTheyWereMore`, expected to fail).
 
 **Tests.** `TestClearings`.

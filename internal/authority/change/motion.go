@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/authority/agree"
 	"tallyfold.org/tallyfold/internal/network/genesis"
@@ -27,30 +28,15 @@ func (b *Base) CheckMotion(c Change) error {
 	case Expel:
 		return b.Check(c)
 	case SetThresholds, SetSize:
-		s, err := b.sizing(b.Roster.Len()).with(c)
-		switch {
-		case err != nil:
-			return err
-		case !c.Stands() && b.Has(c):
-			return errNoDifference(c)
-		case c.Stands() && !b.Has(c):
-			return b.checkKeepsWindow(s)
+		_, err := b.sizing(b.Roster.Len()).with(c)
+		if err == nil && !c.Stands() && b.Has(c) {
+			err = errNoDifference(c)
 		}
-		return nil
+		return err
 	default:
 		_, err := amend(b.Policy, c)
 		return err
 	}
-}
-
-// checkKeepsWindow refuses sizes under which saved reports would expire early.
-func (b *Base) checkKeepsWindow(s sizing) error {
-	sizes, err := s.Sizes(s.peers)
-	held := b.Roster.Sizes
-	if fits := sizes.LongestWindow(s.peers); err == nil && fits < min(held.Window.Chosen(), held.LongestWindow(s.peers)) && held.Window.Chosen() > b.Genesis.Epoch {
-		return fmt.Errorf("that would cut the counting window, and drop saved reports; if you mean it, first vote for `window %s`", roster.FormatWindow(max(fits, b.Genesis.Epoch)))
-	}
-	return err
 }
 
 // StandingVotes returns the votes by which a later version would have this one's sizes.
@@ -107,11 +93,14 @@ type sizing struct {
 	peers int
 	roster.Choices
 	popular, rare float64 // as chosen, even if they do not suit so many peers
+	// window is that of the version before, as it fitted.
+	window, epoch time.Duration
 }
 
 // sizing returns that of a version of so many peers, with this one's thresholds if they suit it.
 func (b *Base) sizing(peers int) sizing {
-	s := sizing{peers: peers}
+	held := b.Roster.Sizes
+	s := sizing{peers: peers, window: min(held.Window.Chosen(), held.LongestWindow(b.Roster.Len())), epoch: b.Genesis.Epoch}
 	s.popular, s.rare = b.Roster.Thresholds()
 	chosen := roster.Choices{Popular: s.popular, Rare: s.rare}
 	if _, err := chosen.Sizes(peers); err == nil { // Thresholds that were chosen for another size must not stop the network.
@@ -132,8 +121,16 @@ func (s sizing) with(c Change) (sizing, error) {
 	default:
 		s.Choices = s.Override(c.Size, c.Number)
 	}
-	_, err := s.Sizes(s.peers)
-	return s, err
+	sizes, err := s.Sizes(s.peers)
+	if err != nil || !c.Stands() {
+		return s, err
+	}
+	usual := s.Usual(s.peers)
+	usual.Window = sizes.Window
+	if fits := max(s.epoch, sizes.LongestWindow(s.peers)); fits < min(s.window, usual.LongestWindow(s.peers)) {
+		return s, fmt.Errorf("that would cut the counting window, and drop saved reports; if you mean it, first vote for `window %s`", roster.FormatWindow(fits))
+	}
+	return s, nil
 }
 
 // Has reports whether this version has the thresholds or the size that a change asks for.

@@ -54,3 +54,15 @@ func TestNoVoteForAnotherSizeCutsTheWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandingSizeGivesWayToTheWindow(t *testing.T) {
+	w, sample := authoritytest.New(t, 1, 7), change.Change{Kind: change.SetSize, Size: "sample", Number: 7}
+	for _, c := range []change.Change{{Kind: change.SetSize, Size: "window", Number: 86400}, w.Invite(0, "guest").Apply(w.Network, authoritytest.Card("guest"))} {
+		outcome, err := w.Count(change.Bundle([]change.Ballot{w.Sign(w.Authorities[0], change.Ballot{Changes: []change.Change{sample, c}})}))
+		authoritytest.Check(t, err)
+		w.Base = change.NewBase(w.Genesis, w.Network, outcome.Draft)
+	}
+	if err := w.Roster.Sizes.CheckWindow(w.Roster.Len()); err != nil || w.Roster.Len() != 8 {
+		t.Errorf("among %d: %v", w.Roster.Len(), err)
+	}
+}

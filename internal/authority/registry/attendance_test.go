@@ -37,13 +37,13 @@ func TestACutLeavesLiarsAThirdOfTheRoster(t *testing.T) {
 	}
 }
 
-func TestDropsGoOnAfterTheOperatorsHaveDroppedTheRestOfAnExodus(t *testing.T) {
+func TestExpellingASilentMemberMakesNoRoomForMoreDrops(t *testing.T) {
 	var a registry.Attendance
-	if afterCuts(t, &a, 300, 150, 150); !a.NeedsWord(a.Absence) {
+	if afterCuts(t, &a, 12, 8, 7); !a.NeedsWord(a.Absence) {
 		t.Error("it does not ask for its operator's word")
 	}
-	if left := afterCuts(t, &a, 150, 140); left != 140 || a.NeedsWord(a.Absence) {
-		t.Errorf("ten of the remaining 150 have gone, and %d are left", left)
+	if left := afterCuts(t, &a, 7, 4); left != 6 {
+		t.Errorf("%d are left of the eleven that nobody has expelled", left)
 	}
 }
 

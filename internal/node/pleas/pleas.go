@@ -66,6 +66,8 @@ type Store struct {
 	saved  map[string]clearing.Edition // by path
 	// incomplete says that some copies have been lost, and are not yet back.
 	incomplete bool
+	// rebooted says that the copies may be those of a snapshot.
+	rebooted bool
 }
 
 // Open fills a book from a node's folder.
@@ -119,26 +121,41 @@ func (s *Store) incompleteMark() string { return s.copiesDir() + "-incomplete" }
 // Intact takes whether the node knows its folder for old or wiped, and says whether the copies are all that it ever had.
 // A loss is noted on disk until the node has caught up, or a second start would hide it. It must be called before Keep.
 func (s *Store) Intact(lost bool) bool {
-	_, unmarked := os.Stat(s.incompleteMark())
-	if s.incomplete = s.incomplete || lost || unmarked == nil; s.incomplete {
-		_ = disk.Write(s.incompleteMark(), nil, disk.Public) // A full disk must not stop a start.
-	}
+	s.incomplete = lasting(s.incompleteMark(), s.incomplete || lost)
 	s.Lost = s.incomplete
 	return !s.incomplete
 }
 
+// Rebooted takes whether this start follows a reboot, and says whether any has since the node last caught up. It must be called before Keep.
+func (s *Store) Rebooted(just bool) bool {
+	s.rebooted = lasting(s.rebootedMark(), just)
+	return s.rebooted
+}
+
+func (s *Store) rebootedMark() string { return s.copiesDir() + "-rebooted" }
+
+// lasting says whether there is a doubt, or an earlier start has left its mark. It leaves that for the next.
+func lasting(mark string, doubt bool) bool {
+	if doubt {
+		_ = disk.Write(mark, nil, disk.Public) // A full disk must not stop a start.
+	}
+	_, unmarked := os.Stat(mark)
+	return doubt || unmarked == nil
+}
+
 func (s *Store) noteComplete() error {
-	if !s.incomplete {
+	if !s.incomplete && !s.rebooted {
 		return nil
 	}
 	if _, err := s.node.Current(); err != nil {
 		return ErrStale
 	}
-	err := s.saveCopies()
-	if s.incomplete = err != nil; !s.incomplete {
-		_ = os.Remove(s.incompleteMark()) // If it stays, the next start only takes more care.
+	if err := s.saveCopies(); err != nil {
+		return err
 	}
-	return err
+	s.incomplete, s.rebooted = false, false
+	_, _ = os.Remove(s.incompleteMark()), os.Remove(s.rebootedMark()) // If one stays, the next start only takes more care.
+	return nil
 }
 
 // Latest returns the plea on which a signer may build, or nil.

@@ -212,3 +212,15 @@ func TestInALargeNetworkAMemberSpeaksWheneverItIsDrawn(t *testing.T) {
 		t.Errorf("drawn: %v", seen)
 	}
 }
+
+func TestARestartDoesNotHideAReboot(t *testing.T) {
+	m := newMember(t, 4)
+	m.Rebooted(true)
+	if m.start(); !m.Rebooted(false) {
+		t.Fatal("the reboot is forgotten")
+	}
+	m.must(m.noteComplete())
+	if m.start(); m.Rebooted(false) {
+		t.Error("the doubt outlasts catching up")
+	}
+}
