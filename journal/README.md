@@ -207,7 +207,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | L130 b and c, U21, U22; L131 | [Nodes were current while counting was behind](bugs/nodes-were-current-while-counting-was-behind.md) |
 | B2, O13, O10, O11 | [Old and withdrawn votes were carried, and a used invitation worked again](bugs/old-votes-were-carried.md) |
 | U33, E30 | [Pyzor checks were answered, and then lost](bugs/pyzor-checks-were-answered-and-lost.md) |
-| L132, in part | [Refusals kept a node full](bugs/refusals-kept-a-node-full.md) |
+| L132 | [Refusals kept a node full](bugs/refusals-kept-a-node-full.md) |
 | count-3, N33 | [Some sizes had worse odds than were promised](bugs/sizes-with-worse-odds-than-promised.md) |
 | C6, E13 | [The milter dropped mail that got no answer](bugs/the-milter-dropped-mail-that-got-no-answer.md) |
 | F31, F27 | [The new key of the whole, and what 32c8f12 stored and sends](bugs/the-new-whole-and-what-was-stored.md) |

@@ -121,7 +121,9 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `mail.TestAContentFilterLeavesTheFirstHeader`, `scan.TestSlownessIsBounded` | as named | The way back that has no milters takes the guide's new option. The second waits, after its checks, for its kept message to expire | read: the second, yes. The first is weaker: nothing now tries a way back with `no_milters` alone |
 | `e2e/mail` | the mail programs | They have the trust and the window of `init`. Those that need a listing to lapse still have no window, and two of them now run with both. The corpus keeps its liars' power | read: yes, and nearer to real use |
 | the end of `upgrade.TestARunningNetworkIsUpgradedNodeByNode`, from 958722a | votes from before the upgrade are carried in version 2 | That version now ends the unsafe trust, which the test also demands. The votes must be carried in version 3 | read: yes, and it adds 32c8f12 and the way back |
-| the lab's relay (`lab/play/mail.go`), and so every run that overloads a network | the promises under and after an overload | No limit, trace or seed has changed. But after the new 429 of a full node, and no other, the relay waits for `Retry-After`, tries deferred mail oldest first, and still gives new mail its first try. It used to post 500 letters every 0.3 s, in no order, with new mail behind them. **With that relay `TestPromiseOneReturnsAfterTenTimesTheCapacity` and `TestSlowCoresGoOnListingAtFiveTimesTheirCapacity` fail** (498 listings of 1,228). They had passed because nodes confirmed the surge, and lost it. See [the entry](one-queue-for-confirmed-mail.md) | read: **weaker: a regression, L132.** The old relay ignored `Retry-After`, but that is not why it fails. We tried one that heeds it and has one queue, by leaving `next` unchanged in `post`. It gets 501 listings of 1,228, and 114 of the 155 items that fall due after the relief are unlisted; all 24 honest peers lack the first, and none is stale. After ten times the capacity a listing takes 37 s. Putting refused mail first changes little. Only a relay that tries deferred mail apart passes, and it was tuned together with the node |
+| the simulator's price of a refused observation, and so every run in which a full node refuses mail | the promises under and after an overload | The lab's relay is again that of 32c8f12: [a gentler one](one-queue-for-confirmed-mail.md) had hidden L132. `TestSlowCoresRecoverThoughTheirRelaysSendAllAgain` is gone, as `TestSlowCoresGoOnListingAtFiveTimesTheirCapacity` plays a harder relay and asks for more. A full node only decodes what it refuses, which takes 3 µs and is priced at 5. It was priced at the 55 µs of one that is taken, or at nothing if it was refused unread. **With 55 µs for each first refusal, that test fails** (1,084 listings of 1,228) | not yet read |
+| the slowest listing after a `sim.surge` | an epoch after the relief, 95% of the peers list an item within 3 s, or 7 s on thin lines | The same limits hold for its certificate to reach them, which the simulator now shows the test. It no longer includes a sync and the lab's poll. Taking 7 s off the time to show it gave 7.3 and 7.6 s, as the lease takes 7.5 s or more | not yet read |
+| `sim.TestABurstOfCampaignsIsOutlived` | 167 listings a second in the ten seconds of a burst | The ten seconds begin one lease later, as nothing is shown sooner. In the first ten it had 154 to 256 | not yet read |
 | `ambush.TestClaimsThatHaveExpiredUnsignedAreDroppedAndCountInNoLaterEpoch` | unsigned claims are dropped after eight epochs, and never misdated | `…AreKeptAnd…`. Dropping them is the loss W2. It now wants every one kept; the rest is the same | read: yes |
 | `ambush.TestAHomeThatAllComesBackFromSnapshotsSignsNoLowCount` (P5) | as named | Its mark is off. Its members start as rebooted, which is what a real node finds. What is left of P5 has a marked test in `core/window` | read: yes; it did not pass before |
 | `sim.TestAFullMachineStaysCurrent` | under a twentieth of the answers are stale on a machine with far too few cores | Counts there are near or past their deadline, which is L130 c. The scene and the limit are the same, but answers are left out from when a confirmed campaign is nearly overdue until 9 s after its count is listed. In all, 27% were stale | read: the old limit was wrong. At 32c8f12, 6,322 of the 6,676 answers were current while 128 or more campaigns were overdue. But one late campaign excuses every answer, and nine tenths could be excused. Now a third must be in time: 5,116 are, and 3,649 were. Its demand to be stale while behind has no case today |

@@ -31,9 +31,6 @@ func (*Follower) HasRoom(clock.Time, []evidence.Item) bool { return true }
 // SureOfClock is always so, since nothing is dated.
 func (*Follower) SureOfClock(clock.Time) bool { return true }
 
-// ScreenUnread refuses nothing.
-func (*Follower) ScreenUnread(clock.Time, int) error { return nil }
-
 // Screen refuses nothing.
 func (*Follower) Screen(clock.Time, []evidence.Item, int) error { return nil }
 

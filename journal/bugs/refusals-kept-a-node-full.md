@@ -1,13 +1,13 @@
-# Refusals kept a node full (L132, in part)
-
-**How it showed.** Simulated slow nodes got five times their capacity, from relays that sent refused batches again after each second. They listed 501 items where 1,228 were needed, and never recovered.
-
-**Cause.** A node decoded each batch before it refused it. Eight batches of 500 a second took all of its CPU, so it never had room again. This came with [refusing](../one-queue-for-confirmed-mail.md), which has the numbers.
-
-**Fix.** Once it has refused more a second time than it could send, a node refuses large batches unread, until it has room.
-
-**Test.** `TestSlowCoresRecoverThoughTheirRelaysSendAllAgain` (`internal/lab/sim`). It asks for two thirds of the best rate. The 1,213 listings are just short of the four fifths that the lab's own relay gets.
-
-**Cost.** Meanwhile a large batch gets 429 even if it is malformed, or all repeats.
+# Refusals kept a node full, and new mail out (L132)
 
 **Found by** a model that checked the changed tests, and had not written the change.
+
+**How it showed.** Two simulated overloads passed only because the lab's relay had been changed to try refused mail apart from new mail. With the relay of 32c8f12, slow nodes listed 1,031 items where 1,228 were needed. Two epochs after ten times their capacity, they denied new campaigns.
+
+**Cause.** A node took or refused a batch whole. That relay puts refused mail at the back of its one queue, so new mail was refused with it, and each holder took another part of the backlog. To save CPU, a node also refused large batches unread, and so never saw the new mail in them.
+
+**Fix.** A node reads every batch, in one pass. It counts the light new mail in one that it refuses, takes refused mail in the order of its first offer, and slows a hasty relay by answering later. The lab's relay is that of 32c8f12 again. [Refusing any relay](../refusing-any-relay.md) has the options.
+
+**Tests.** `TestPromiseOneReturnsAfterTenTimesTheCapacity`, `TestSlowCoresGoOnListingAtFiveTimesTheirCapacity` (`internal/lab/sim`); `TestBatchesLeaveALineInTheOrderOfTheirFirstComing` (`internal/core/flow`).
+
+**Cost.** A 429 can take 4 s. Mail that is counted before it is confirmed may be reported again in a later epoch. The simulator has [a new price](../ported-tests.md). A relay that offers nothing new until its oldest batch is taken still keeps its own new mail waiting.

@@ -8,9 +8,14 @@
 
 **Tests.** `TestRenewalsWaitForReceipts` (`internal/lab/ambush`), and `TestANetworkWithAWindowComesToRestAfterABurst` (`internal/lab/sim`).
 
-**On real processes this is not shown to be mended.** The burst's 300,000 deliveries now wait at the relays, and take until about 225 s of the script's 260. In four runs of different builds it failed once, passed twice, and once could not tell.
-In two longer runs, on cores that other work slowed, the network was still full and often stale at 340 and 420 s. No run lost a confirmed item whose epochs had closed. Keepers then also page through much that they have: resting them cut those bytes sevenfold, gained nothing that we could measure, and was not kept.
+**Three more causes** showed on real processes. After a split of 40 s, 24 nodes on one core were all stale until the run ended, three minutes later, and their backlog grew.
 
-**Cost.** A long backlog takes a few rounds of receipts to reach the pace.
+- New mail was still taken, and passed the backlog, while the arrears had an eighth of the pace. A full node that is stale now takes nothing until it has sent what it confirmed: `TestFullMachinesSendWhatTheyHaveConfirmedBeforeTheyTakeMore`.
+- Each node then took a batch of 1,000 whole, which was 50 s of work. Such a batch is now taken in parts.
+- Keepers paged through shelves that differed only because mail was late: over 1 MB a node in some 8 s, and four times the batches. A partner's repeats now get an eighth of the pace. We dropped that once more for want of a clear gain on real nodes. `TestAllThatIsConfirmedOfABurstBeyondTheHardwareIsListed` then left 11,349 of 45,000 deliveries unaccepted, and none with it.
+
+The burst of 30 s was only a long backlog. Its 300,000 deliveries wait at the relays, and one core takes about 1,400 a second. Before these three fixes, it was at rest after 300 s.
+
+**Cost.** A long backlog takes a few rounds of receipts to reach the pace. Full machines refuse all mail for a while after an outage, and their keepers level more slowly.
 
 **Found by** a model that overloaded small networks, and had not written the code.

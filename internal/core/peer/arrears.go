@@ -132,7 +132,7 @@ func (p *Peer) renewArrears() {
 	}
 	// Fresh mail has a deadline. So has a late report that no window keeps, while its committees still have the others of its epoch.
 	rate, dated := min(p.now.Pace.PerSecond(), params.MailPerSecond), t.rules.EpochOf(report)
-	if urgent := t.keeper == nil && dated >= p.calendar.oldest; !urgent && p.heldBack() > 0 {
+	if urgent := t.keeper == nil && dated >= p.calendar.oldest; !urgent && float64(p.heldBack()) > rate*params.ShortWait.Seconds() {
 		rate *= params.SpareShare
 	}
 	renewals := &p.late.renewals

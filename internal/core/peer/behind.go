@@ -18,6 +18,8 @@ type backlog struct {
 	cutOff   bool
 	// fromOutage says that it has had arrears ever since, and knows of no jury that worked without it. Liars can cause any other arrears, by mailing it junk.
 	fromOutage bool
+	// recoversUntil is by when the last of those has reached its committee.
+	recoversUntil time.Duration
 }
 
 // notePulse takes the time of one. If that was well into the peer's cut, the rest have been answering without its mail, and its return is no reason to stop.
@@ -38,7 +40,11 @@ func (p *Peer) weighBacklog() {
 	if p.cutOff = !p.now.Connected; p.cutOff {
 		p.cutAt = p.now.Mono
 	}
-	if p.fromOutage = p.fromOutage && (p.now.Mono < p.cutAt+params.Fresh || p.late.Len() > 0); !t.seated() {
+	owes := p.late.Len() > 0 || p.owesFirst(true)
+	if p.fromOutage = p.fromOutage && (p.now.Mono < p.cutAt+params.Fresh || owes); p.fromOutage && owes {
+		p.recoversUntil = p.now.Mono + params.PressedFor
+	}
+	if !t.seated() {
 		return
 	}
 	j := t.juror(p.now.Epoch)
@@ -46,15 +52,20 @@ func (p *Peer) weighBacklog() {
 		return
 	}
 	t.prover.OrdinaryToJury = j.Ordinary
-	t.prover.UnsentFor = t.reporter.UnsentFor()
+	t.prover.UnsentFor, t.prover.AfterOutage = t.reporter.UnsentFor(), p.now.Mono < p.recoversUntil
 	unlistedFor := t.prover.Behind(p.now)
-	p.behind = p.fromOutage && p.late.Len() > 0 || max(t.prover.UnsentFor, unlistedFor) >= params.Overdue(epoch)
+	p.behind = p.fromOutage && owes || max(t.prover.UnsentFor, unlistedFor) >= params.Overdue(epoch)
 	// The others may have listed it while the peer was cut off.
 	p.feed.Standing.Behind = min(unlistedFor, p.now.Mono-p.cutAt) >= params.Deadline(epoch) && !j.StandsBy()
 }
 
 // holdsUp says whether more mail would make the peer's items later still. Counts give way to new mail, so they hold up all of it that is not light.
 func (p *Peer) holdsUp(light bool) bool {
-	t := p.ownTerm()
-	return t.seated() && (t.prover.Outruns(p.now) || !light && t.prover.Swamped(p.now))
+	t, limit := p.ownTerm(), params.RefuseBehind(p.cfg.Genesis.Epoch)
+	if !p.now.Crowded { // Full lines get over a short cut by themselves.
+		limit += p.now.Slow(params.Heartbeat)
+	} else if p.refusals.passingRate*params.PressedFor.Seconds() >= 1 { // Light mail must be in time meanwhile.
+		limit = limit * 9 / 20
+	}
+	return t.seated() && (t.prover.Outruns(p.now) || !light && t.prover.Swamped(p.now, limit))
 }

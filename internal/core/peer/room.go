@@ -1,120 +1,72 @@
 package peer
 
-// This file decides when a peer refuses mail. It confirms none that it could not send in time, or could not keep.
+// This file works out how much mail a peer has room for. It confirms none that it could not send in time, or could not keep.
 
 import (
 	"time"
 
-	"tallyfold.org/tallyfold/internal/clock"
-	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/core/store"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// refusals is what a peer knows of the mail that it has left with its relay.
-//
-// An item counts only if several holders take it at about one time. So while more comes than the pace allows, mail is
-// taken in the order of its first offer, which is the same at all. Once less comes, new mail goes first, or
-// else a burst would make all mail late for as long as it takes to work that off.
-type refusals struct {
-	items map[uint64]struct{} // by store.Key
-	// until is a little after the last refusal, and lineUntil after the last of mail that had been refused before.
-	until, lineUntil time.Duration
-	// newMail is overdrawn while that comes about as fast as the pace, or faster.
-	newMail flow.Bucket
-	// rereads is overdrawn while more is refused a second time than the peer could send.
-	rereads flow.Bucket
+func (p *Peer) unsent() (reports int) {
+	for r := range p.reporters {
+		reports += r.Unsent()
+	}
+	return reports
 }
 
-// Screen refuses a batch for which the peer has no room.
-func (p *Peer) Screen(now clock.Time, batch []evidence.Item, waiting int) error {
-	p.advance(now)
-	r, t, keys, again := &p.refusals, p.inForce(), make([]uint64, 0, len(batch)), 0
-	for _, item := range batch {
-		if item != "" && !(t.seated() && t.reporter.Has(item, p.now.Epoch)) { // A repeat takes no room.
-			keys = append(keys, store.Key(item))
-			if _, refused := r.items[keys[len(keys)-1]]; refused {
-				again++
-			}
-		}
-	}
-	isNew, rate := 2*again < len(keys), params.LightShare*p.capacity()
-	if r.newMail.Resize(now.Mono, rate, rate*params.RelayTurn.Seconds()); isNew {
-		r.newMail.Spend(now.Mono, float64(len(keys)))
-	}
-	if len(keys) == 0 || p.hasRoomFor(len(keys), waiting, isNew) {
-		for _, key := range keys {
-			delete(r.items, key)
-		}
-		return nil
-	}
-	p.counts.refusedMail++
-	if r.note(now.Mono, keys, isNew); !isNew {
-		r.rereads.Resize(now.Mono, p.capacity(), params.Rereads)
-		r.rereads.Spend(now.Mono, float64(len(keys)))
-	}
-	return ErrFull
-}
-
-// ScreenUnread refuses a large batch that is probably sent again in vain. To read those could take all of a
-// slow peer's CPU, and it would then never have room again.
-func (p *Peer) ScreenUnread(now clock.Time, waiting int) error {
-	p.advance(now)
-	r := &p.refusals
-	if now.Mono >= r.until || r.rereads.Tokens(now.Mono) >= 0 || p.hasRoomFor(0, waiting, false) {
-		return nil
-	}
-	p.counts.refusedMail++
-	r.note(now.Mono, nil, false)
-	r.rereads.Spend(now.Mono, LargeBatch)
-	return ErrFull
-}
-
-// hasRoomFor says whether so many reports would be sent in time, behind those that the peer has, and some that it has let in.
-func (p *Peer) hasRoomFor(reports, waiting int, isNew bool) bool {
-	r, now, ahead := &p.refusals, p.now.Mono, waiting
-	for reporter := range p.reporters {
-		ahead += reporter.Unsent()
-	}
-	short := float64(ahead) <= p.now.Pace.PerSecond()*params.ShortWait.Seconds()
-	room := int(p.capacity()*params.LongestWait(p.cfg.Genesis.Epoch).Seconds()) - ahead
+// roomFor returns how many of all the reports that a batch adds would be sent in time, behind those that the peer has, and some that it has let in.
+func (p *Peer) roomFor(keys []uint64, all, waiting int) int {
+	r, epoch, ahead := &p.refusals, p.cfg.Genesis.Epoch, waiting+p.unsent()
+	spare := max(p.capacity()-2*r.passingRate, params.SpareShare*p.capacity()) // Light mail is quick only on a network with some slack.
+	within := func(wait time.Duration) int { return max(1, int(spare*wait.Seconds())) }
 	switch {
 	case p.stuffed():
-		return false
+		return 0
 	case !p.now.Connected: // It owes no deadline, and takes all that it can keep.
-		return true
-	case p.holdsUp(isNew && r.newMail.Tokens(now) >= 0):
-		return false
-	case now >= r.until, isNew && r.newMail.Tokens(now) >= 0:
-		return short || reports <= room
-	case reports+len(r.items) <= room: // All that the relay keeps can be in time after all.
-		return true
-	case isNew && now < r.lineUntil:
-		return false
+		return all
+	case p.owesFirst(false), p.holdsUp(false):
+		return 0
+	case p.catchesUp(ahead + max(all, r.line.Len())):
+		return all
+	case !r.line.IsNext(p.now.Mono, keys):
+		return 0
+	case ahead+all+r.line.Len() <= within(params.LongestWait(epoch)): // All that the relay keeps can be in time.
+		return all
+	case ahead > within(params.ShortWait), p.now.Tight && p.refusing(): // What its relay keeps must not keep the network at the edge of being late.
+		return 0
+	case all <= max(MailPerTurn, within(params.LongestBatch(epoch))):
+		return all
 	}
-	return short && !p.now.Tight // What its relay keeps must not keep the network at the edge of being late.
+	return min(all, within(params.RelayTurn))
 }
 
-// capacity returns how many reports a second the peer can expect to send. The pace often dips far below that for a few seconds.
+// catchesUp says whether the peer has only just had a dip of its own pace, and can still send so many reports while the other holders' copies count with them.
+func (p *Peer) catchesUp(reports int) bool {
+	r, pace, epoch := &p.refusals, p.now.Pace.PerSecond(), p.cfg.Genesis.Epoch
+	return r.dipped && p.now.Mono < r.since+epoch && pace >= params.MailPerSecond && float64(reports) <= pace*params.LongestBatch(epoch).Seconds()
+}
+
+// owesFirst says whether all of the pace is for late mail that the peer has confirmed. New mail that is light shares it, unless the peer is stale meanwhile.
+func (p *Peer) owesFirst(light bool) bool {
+	owed := p.late.Len()
+	if p.now.Mono < p.recoversUntil {
+		owed += p.heldBack()
+	}
+	return p.now.Pressed && !(light && p.current) && float64(owed) > p.capacity()*params.RelayTurn.Seconds()
+}
+
+// capacity returns how many reports a second the peer can expect to send. The pace often dips far below that
+// for a few seconds, and rises far above it while refusals keep the network from being full.
 func (p *Peer) capacity() float64 {
-	rate := p.now.Pace.PerSecond()
+	pace, sending := p.now.Pace.PerSecond(), 0.0
 	for r := range p.reporters {
-		rate = max(rate, r.Sending())
+		sending = max(sending, r.Sending())
 	}
-	return rate
-}
-
-func (r *refusals) note(now time.Duration, keys []uint64, isNew bool) {
-	if r.items == nil || now >= r.until {
-		r.items = map[uint64]struct{}{}
+	if p.now.Pressed && p.now.Mono < p.refusals.until {
+		pace = min(pace, (pace+2*sending)/params.LoosePace)
 	}
-	for _, key := range keys[:min(len(keys), params.RefusalsRemembered-len(r.items))] {
-		r.items[key] = struct{}{}
-	}
-	if r.until = now + params.PressedFor; !isNew {
-		r.lineUntil = now + params.RelayTurn
-	}
+	return max(pace, sending)
 }
 
 // stuffed says whether the peer keeps as much late mail as it may.

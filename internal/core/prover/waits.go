@@ -6,12 +6,18 @@ package prover
 // and its wait counts only while the peer's machine is full.
 
 import (
+	"slices"
+	"sort"
 	"time"
 
+	"github.com/samber/lo"
+
+	"tallyfold.org/tallyfold/internal/core/member"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // A wait is an ordinary item's for the least count that promise 1 allows. It is over when its watch has another, or none.
@@ -19,7 +25,7 @@ type wait struct {
 	watch  *watch
 	least  rules.Entry
 	payers []roster.ID
-	since  time.Duration // when the last of its reports came
+	since  time.Duration
 }
 
 // noteWait takes a plan that is due.
@@ -36,10 +42,32 @@ func (p *Prover) noteWait(now role.Moment, w *watch, due plan, payers []roster.I
 	}
 	if w.wait == nil || p.isMet(w.wait.least) {
 		if w.wait = nil; !p.isMet(least) {
-			w.wait = &wait{watch: w, least: least, payers: payers, since: w.grownAt}
-			p.waits.Push(w.wait)
+			w.wait = &wait{watch: w, least: least, payers: payers, since: p.dueSince(now, w, due)}
+			place := sort.Search(len(p.waits), func(i int) bool { return p.waits[i].since > w.wait.since })
+			p.waits = slices.Insert(p.waits, place, w.wait)
 		}
 	}
+}
+
+// dueSince returns when an item got the holder with which the list fell short. On full machines a report is long on its way, which only
+// its date shows. Liars can choose that, so it is believed only as far as the way can have taken, or while the peer's own mail is as late.
+func (p *Prover) dueSince(now role.Moment, w *watch, due plan) time.Duration {
+	if !now.Pressed || len(due.holders) > params.ShareFactor*p.seat.Sizes().Need { // A long proof is seldom read.
+		return w.grownAt
+	}
+	reports := p.source(w.item, due.entry.CountedIn).Reports(w.item, slices.Clone(due.holders))
+	if len(reports) == 0 {
+		return w.grownAt
+	}
+	dates := lo.Map(reports, func(r evidence.Report, _ int) time.Duration { return now.Mono - now.Wall.Sub(r.Original().Date()) })
+	slices.Sort(dates)
+	// So many reports fall due only with one more. Those that are no longer fresh make nothing due.
+	before := max(p.seat.Sizes().Need-1, 4*p.list.Covered(w.item, due.entry.CountedIn)/3, lo.CountBy(due.holders, func(h member.Holder) bool { return h.Old }))
+	since := min(w.grownAt, dates[min(len(dates)-1, before)])
+	if p.AfterOutage {
+		return since
+	}
+	return max(since, w.grownAt-now.Slow(params.Idle))
 }
 
 func (p *Prover) isMet(e rules.Entry) bool { return p.list.Covered(e.Item, e.CountedIn) >= e.Count }
@@ -50,8 +78,8 @@ func (p *Prover) isOrdinary(now role.Moment, payers []roster.ID) bool {
 
 // endWaits leaves in front the longest that is not over.
 func (p *Prover) endWaits(now role.Moment) {
-	for p.waits.Len() > 0 {
-		first := p.waits.Front()
+	for len(p.waits) > 0 {
+		first := p.waits[0]
 		if w := first.watch; w.wait == first {
 			if p.watches[w.item] == w && !p.isMet(first.least) && p.list.Sure(first.least.CountedIn) {
 				if w.wasLoud = w.wasLoud || !p.isOrdinary(now, first.payers); !w.wasLoud {
@@ -60,20 +88,19 @@ func (p *Prover) endWaits(now role.Moment) {
 			}
 			w.wait = nil
 		}
-		p.waits.Pop()
+		p.waits[0], p.waits = nil, p.waits[1:]
 	}
 }
 
-// Behind returns for how long the member has had the reports that have waited longest for a listing or a count, if the peer's machine is full; or 0.
-// It does not go by their dates, which liars can choose.
+// Behind returns the longest wait for a listing or a count, if the peer's machine is full; or 0.
 func (p *Prover) Behind(now role.Moment) time.Duration {
-	if p.waits.Len() == 0 || !now.Pressed && !p.seat.HoldsMailBack(now, 1) {
+	if len(p.waits) == 0 || !now.Pressed && !p.seat.HoldsMailBack(now, 1) {
 		return 0
 	}
-	return now.Mono - p.waits.Front().since
+	return now.Mono - p.waits[0].since
 }
 
-// Swamped says whether many items are falling behind.
-func (p *Prover) Swamped(now role.Moment) bool {
-	return p.Behind(now) >= params.RefuseBehind(p.seat.EpochLength()) && p.waits.Len() > params.Overlap
+// Swamped says whether many items are behind by some time; or any, on machines that cannot carry even the planned mail.
+func (p *Prover) Swamped(now role.Moment, by time.Duration) bool {
+	return p.Behind(now) >= by && (len(p.waits) > params.Overlap || now.Crowded && p.seat.HoldsMailBack(now, 1))
 }

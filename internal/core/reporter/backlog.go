@@ -39,13 +39,15 @@ func (r *Reporter) HeldBack() int { return r.heldBack }
 func (r *Reporter) Unsent() int { return r.unsent }
 
 // UnsentFor returns for how long the first report without a try has waited, or 0.
-func (r *Reporter) UnsentFor() time.Duration {
+func (r *Reporter) UnsentFor() (longest time.Duration) {
 	for b := range r.openBooks {
-		if b.unsent > 0 && b.ready.Len() > 0 {
-			return r.now.Mono - b.ready.Front().takenAt
+		for _, queue := range []*flow.FIFO[*attempt]{&b.ready, &b.express} {
+			if b.unsent > 0 && queue.Len() > 0 {
+				longest = max(longest, r.now.Mono-queue.Front().takenAt)
+			}
 		}
 	}
-	return 0
+	return longest
 }
 
 // Sending returns how many first tries a second it has made, over about an epoch.

@@ -267,7 +267,7 @@ func (k *Keeper) takePage(now role.Moment, p *partner, in *wire.Reader) ([]wire.
 		if k.caughtUp {
 			p.askAt = now.Mono + min(params.CompareEvery, untilSettled)
 		}
-	} else if rest := k.restAfter(reports, len(kept)); rest > 0 && !k.hurries(now) {
+	} else if rest := k.restAfter(now, reports, len(kept)); rest > 0 && !k.hurries(now) {
 		p.askAt = now.Mono + rest
 	} else if askedAt == p.askedAt {
 		ask, asking := k.ask(now, p)
@@ -278,9 +278,13 @@ func (k *Keeper) takePage(now role.Moment, p *partner, in *wire.Reader) ([]wire.
 
 // restAfter returns how long to leave a partner whose page had so much news. If others have been quicker, the sums will agree once they have done.
 // But this one may be alone in having a shelf's last report, so the rests within a shelf come to about half an epoch at most.
-func (k *Keeper) restAfter(page []evidence.Report, news int) time.Duration {
+// While mail is held back, most shelves differ for a time. A partner's repeats then get only a share of the pace.
+func (k *Keeper) restAfter(now role.Moment, page []evidence.Report, news int) time.Duration {
 	if 4*news >= len(page) {
 		return 0
+	}
+	if paced := time.Duration(float64(len(page)) / params.SpareShare / now.Pace.PerSecond() * float64(time.Second)); now.Pressed && paced > params.Lag {
+		return min(paced, k.seat.EpochLength())
 	}
 	each := min(2*params.Tick*time.Duration(len(k.partners)), params.Lag/2) / params.PageReports
 	shelf := k.view(k.seat.Rules.EpochOf(page[0]))

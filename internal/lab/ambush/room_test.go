@@ -6,26 +6,35 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// offerBatch gives a relay so many new claims, as the API would.
+func (w *world) newClaims(count int) []evidence.Item {
+	return lo.Times(count, func(int) evidence.Item { return w.item(evidence.Claim) })
+}
+
+// offerBatch gives a relay so many new claims.
 func (w *world) offerBatch(relay roster.ID, claims int) error {
-	batch := make([]evidence.Item, claims)
-	for i := range batch {
-		batch[i] = w.item(evidence.Claim)
-	}
-	if err := w.peers[relay].Screen(w.now(relay), batch, 0); err != nil {
-		return err
-	}
-	for _, item := range batch {
+	return w.post(relay, w.newClaims(claims))
+}
+
+// post gives a relay a batch, as the API would.
+func (w *world) post(relay roster.ID, batch []evidence.Item) error {
+	err := w.peers[relay].Screen(w.now(relay), batch, 0)
+	for _, item := range peer.Spared(err, batch) {
 		w.deliver(item, relay)
 	}
-	w.tick()
-	return nil
+	if err == nil {
+		w.tick()
+	}
+	return err
 }
 
 // The burst is within a node's fixed rate. But even the top pace would take over two epochs to send it.
@@ -57,4 +66,65 @@ func TestARelayThatIsCutOffTakesAllThatItCanKeep(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+}
+
+// Full machines come out of a general outage with arrears. They are stale until those are counted, so new mail must not take the pace from them.
+func TestFullMachinesSendWhatTheyHaveConfirmedBeforeTheyTakeMore(t *testing.T) {
+	w := newTown(t, 5, 5*time.Second)
+	for _, p := range w.peers {
+		p.tickEvery = 250 * time.Millisecond
+	}
+	w.parted = func(a, b roster.ID) bool { return a != b }
+	w.relink()
+	w.pileUp(w.Roster.IDs()...)
+	w.run(5 * w.Genesis.Epoch)
+	w.parted = nil
+	w.relink()
+	w.await("the first receipts", time.Minute, func() bool { return w.status(0).Counters["reports_saved"] > 0 })
+	if s := w.status(0); w.offerBatch(0, 1) == nil {
+		t.Errorf("it took new mail, with %d held back and a pace of %v", s.HeldBack, s.Pace)
+	}
+	for _, p := range w.peers {
+		p.tickEvery = 0
+	}
+	w.await("it to take mail again", 3*time.Minute, func() bool { return !w.stale(0) && w.offerBatch(0, 1) == nil })
+}
+
+// The machines are full, and a campaign's last reports take six seconds to reach its committee. Its recount then gets no votes.
+func TestTheDeadlineOfACountRunsWhileItsReportsAreOnTheirWay(t *testing.T) {
+	const way = 6 * time.Second
+	a := newArena(t, 12, 20*time.Second)
+	for _, p := range a.peers {
+		p.tickEvery = 250 * time.Millisecond
+	}
+	item, up := a.item(evidence.Stamp), a.honest[:len(a.peers)/2]
+	a.kill(a.honest[len(up):]...)
+	a.deliver(item, up[:4]...)
+	a.run(20 * time.Second)
+	a.Tap(a.voteForAllBut(item))
+	a.Delay(way, scene.If(func(_, _ roster.ID, m wire.Message) bool {
+		return m.Kind.In(wire.Reports, wire.Retries, wire.Copies, wire.Share, wire.Batch)
+	}))
+	a.deliver(item, up...)
+	if a.run(2*a.Genesis.Epoch + time.Second); a.countStale(up...) < len(up) {
+		t.Errorf("past the deadline the count is %d, and the peers say %v", a.count(item), a.verdicts(item, up...))
+	}
+}
+
+// There is no window. Full machines lose one holder's reports for eight epochs, while the other three are saved at once.
+func TestFullMachinesKeepReportsForThoseThatComeVeryLate(t *testing.T) {
+	w := newTown(t, 7, 10*time.Second)
+	for _, p := range w.peers {
+		p.tickEvery = 250 * time.Millisecond
+	}
+	item := w.item(evidence.Stamp)
+	lost := w.Drop(scene.From(0), scene.If(func(_, _ roster.ID, m wire.Message) bool { return m.Kind <= wire.Recount && m.Kind >= wire.Reports }))
+	deaf := w.Drop(scene.To(0), scene.Naming(item))
+	w.deliver(item, 0, 1, 2, 3)
+	if w.within(8*w.Genesis.Epoch, func() bool { return w.flagged(item, 6) }) {
+		t.Fatal("it was listed without its fourth report")
+	}
+	lost.Lift()
+	deaf.Lift()
+	w.await("the listing", 6*w.Genesis.Epoch, func() bool { return w.flagged(item, 6) })
 }

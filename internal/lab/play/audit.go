@@ -227,8 +227,7 @@ func (p *player) deliverNew(label string) holding {
 	fingerprint := sha256.Sum256(fmt.Appendf(p.head.Network[:], "audit %s", label))
 	h := holding{subject: p.subject("", hex.EncodeToString(fingerprint[:])), peer: p.oneOf(p.local(p.team.honest))}
 	p.rec.Offer(history.Offer{At: p.net.Now(), Item: h.id, To: []int{h.peer}})
-	epochs, _ := p.deliver(h.peer, []letter{{subject: h.subject}})
-	h.epoch = epochs[0]
+	h.epoch = p.deliver(h.peer, []letter{{subject: h.subject}})[0]
 	return h
 }
 

@@ -57,9 +57,6 @@ type Options struct {
 	// Refused posts had taken nearly a tenth of a full machine. It is off because it is gentler than a mail queue, and simulated
 	// nodes lose no CPU to the player. The live lab turns it on. See journal/full-machine.md.
 	Sparing bool
-	// OneQueue has relays keep new mail behind what a full node has refused. It is off because a mail queue does not,
-	// and an overload then outlasts its cause. Turn it on to test a simple client. See journal/one-queue-for-confirmed-mail.md.
-	OneQueue bool
 	// Progress, if set, is told of each stage of the run.
 	Progress func(stage string)
 }

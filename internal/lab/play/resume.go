@@ -95,7 +95,7 @@ func (p *player) redeliver(line trace.Line) {
 		if !p.past.accepted[receiver{peer, s.Item}] {
 			lost := history.Answer{Peer: peer, Sent: line.At(), Received: p.past.until}
 			p.rec.Post(history.Post{Answer: lost, Others: []history.ItemID{s.id}})
-			p.queue(p.mail[peer], &p.mail[peer].incoming, letter{subject: s})
+			p.queue(p.mail[peer], letter{subject: s})
 		}
 	}
 }

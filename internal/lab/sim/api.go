@@ -115,11 +115,6 @@ func (n *node) Deliver(mail []history.Item) (client.Results, error) {
 	if err != nil {
 		return client.Results{}, err
 	}
-	if len(mail) >= peer.LargeBatch {
-		if full := c.machine.ScreenUnread(c.now(), c.mailWaiting); full != nil {
-			return client.Results{}, c.refuse(full)
-		}
-	}
 	results, held := make([]client.Result, len(mail)), false
 	sightings, source := make([]evidence.Report, len(mail)), evidence.Source{Key: w.founded.Source, TicketSecret: w.founded.TicketSecret}
 	for i, m := range mail {
@@ -127,11 +122,9 @@ func (n *node) Deliver(mail []history.Item) (client.Results, error) {
 			sightings[i].Evidence = source.Stamp(w.signer, sightings[i].Item.Fingerprint(), n.id, sent)
 		}
 	}
-	if full := c.machine.Screen(c.now(), lo.Map(sightings, func(r evidence.Report, _ int) evidence.Item { return r.Item }), c.mailWaiting); full != nil {
-		if err := c.spend(times(len(mail), priceObservation)); err != nil {
-			return client.Results{}, err
-		}
-		return client.Results{}, c.refuse(full)
+	full := c.machine.Screen(c.now(), lo.Map(sightings, func(r evidence.Report, _ int) evidence.Item { return r.Item }), c.mailWaiting)
+	if refusal, refused := errors.AsType[*peer.Refusal](full); refused {
+		return client.Results{}, c.turnAway(sightings, refusal)
 	}
 	left := len(mail)
 	c.mailWaiting += left
@@ -165,6 +158,19 @@ func (n *node) Deliver(mail []history.Item) (client.Results, error) {
 		return client.Results{}, c.refuse(peer.ErrNoEpoch)
 	}
 	return client.Results{Standing: c.standing(), Results: results}, nil
+}
+
+// turnAway ends a call for which the peer has no room.
+func (c call) turnAway(sightings []evidence.Report, r *peer.Refusal) error {
+	spared := peer.Spared(r, sightings)
+	_ = c.observe(spared, make([]client.Result, len(spared))) // None is confirmed.
+	if err := c.spend(times(len(sightings), priceRefused) + times(len(spared), priceObservation)); err != nil {
+		return err
+	}
+	if r.Delay > 0 && (!c.world.Sleep(r.Delay) || c.await(func() bool { return true }) != nil) {
+		return errNoAnswer
+	}
+	return c.refuse(r)
 }
 
 func isClaim(r evidence.Report) bool { return r.Item.Scheme() != evidence.Stamp }

@@ -23,7 +23,7 @@ func (hs *hardship) runCalm(t *testing.T) check.Summary {
 
 func (hs *hardship) recordCalm(t *testing.T) (*history.History, check.Summary) {
 	slices.SortStableFunc(hs.lines, func(a, b trace.Line) int { return cmp.Compare(a.T, b.T) })
-	h, err := Run(t.Context(), Options{Header: hs.header, Next: linesOf(hs.lines), Seed: 1, Calm: true, Overhear: hs.overhear, OneQueue: hs.oneQueue})
+	h, err := Run(t.Context(), Options{Header: hs.header, Next: linesOf(hs.lines), Seed: 1, Calm: true, Overhear: hs.overhear, Ticked: hs.ticked})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
@@ -26,8 +27,8 @@ type hardship struct {
 	lines    []trace.Line
 	pursue   func(history.Report) bool
 	revisit  bool
-	oneQueue bool
 	overhear func(at time.Duration, from, to roster.ID, frame []byte)
+	ticked   func(at time.Duration, id roster.ID, l *list.List)
 	seed     uint64 // 1 if unset
 }
 
@@ -51,7 +52,7 @@ func (hs *hardship) lies(peer int) bool { return slices.Contains(hs.header.Liars
 // run simulates the trace, which must break no promise that the checker knows.
 func (hs *hardship) run(t *testing.T) (*history.History, check.Summary) {
 	slices.SortStableFunc(hs.lines, func(a, b trace.Line) int { return cmp.Compare(a.T, b.T) })
-	h, err := Run(t.Context(), Options{Header: hs.header, Next: linesOf(hs.lines), Seed: cmp.Or(hs.seed, 1), Pursue: hs.pursue, Revisit: hs.revisit, OneQueue: hs.oneQueue})
+	h, err := Run(t.Context(), Options{Header: hs.header, Next: linesOf(hs.lines), Seed: cmp.Or(hs.seed, 1), Pursue: hs.pursue, Revisit: hs.revisit})
 	if err != nil {
 		t.Fatal(err)
 	}

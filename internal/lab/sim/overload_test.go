@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/lab/check"
@@ -79,7 +81,9 @@ func TestABurstOfCampaignsIsOutlived(t *testing.T) {
 
 	needAllAccepted(t, h)
 	needCases(t, "items of the overload", summary.Overload.Items, burst)
-	needCases(t, "listings a second during it", int(summary.Overload.ListingsPerS), hs.header.Sizes().PlannedListings)
+	began, lasted := h.Header.Overload.From+params.Lease(h.Header.Epoch), h.Header.Overload.To-h.Header.Overload.From // Nothing is shown before its lease ends.
+	during := lo.CountBy(check.Run(h).Flags, func(f check.Flag) bool { return f.Listed && f.From+f.Took >= began && f.From+f.Took < began+lasted })
+	needCases(t, "listings a second during it", during/int(lasted.Seconds()), hs.header.Sizes().PlannedListings)
 	needCases(t, "items that fell due after it", summary.Checked.Listed, 10)
 	needCases(t, "pursued reports", len(pursued(t, h)), 10)
 

@@ -19,6 +19,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/play"
@@ -59,13 +60,15 @@ type Options struct {
 	// That shows how a network recovers: 100 nodes listed 0.3 items a second meanwhile, of about 20. It is off because
 	// an overload excuses promises. Turn it on to test recovery. See journal/limits.md.
 	Starve bool
-	// Pursue, Revisit and OneQueue are as in play.Options.
-	Pursue            func(history.Report) bool
-	Revisit, OneQueue bool
+	// Pursue and Revisit are as in play.Options.
+	Pursue  func(history.Report) bool
+	Revisit bool
 	// Progress, if set, is told of each stage of the run.
 	Progress func(stage string)
 	// Overhear, if set, is shown each frame as it is sent, and the trace's time. It must not keep the frame.
 	Overhear func(at time.Duration, from, to roster.ID, frame []byte)
+	// Ticked, if set, is shown each honest peer's list after each of its ticks.
+	Ticked func(at time.Duration, id roster.ID, l *list.List)
 }
 
 // Run simulates a trace. Once the trace has begun there is a history, even
@@ -75,7 +78,7 @@ func Run(ctx context.Context, o Options) (*history.History, error) {
 	if err != nil {
 		return nil, err
 	}
-	w.overhear = o.Overhear
+	w.overhear, w.ticked = o.Overhear, o.Ticked
 	return w.run(ctx, o)
 }
 
@@ -187,7 +190,7 @@ func (w *world) play(o Options) error {
 	}
 	return play.Run(w, w.record, play.Options{
 		Next: o.Next, Header: o.Header, Founded: w.founded, Signer: w.signer, Seed: o.Seed,
-		Pursue: o.Pursue, Revisit: o.Revisit, OneQueue: o.OneQueue, Progress: o.Progress,
+		Pursue: o.Pursue, Revisit: o.Revisit, Progress: o.Progress,
 	})
 }
 

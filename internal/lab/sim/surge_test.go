@@ -7,17 +7,20 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/check"
+	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 // A surge asks too much of a network for two epochs. Two epochs of light mail follow.
 type surge struct {
-	hops           int
-	thin, oneQueue bool
+	hops int
+	thin bool
 	// lie is what a quarter of the peers say of the pace.
 	lie string
 	// rate is each peer's mail a second meanwhile, and cpu the share of its processor that it is left.
@@ -76,18 +79,6 @@ func TestSlowCoresGoOnListingAtFiveTimesTheirCapacity(t *testing.T) {
 	o := surge{hops: 1, lie: trace.Throttle, rate: 5 * capacity, cpu: 0.25}.play(t)
 	best := capacity * honestPeers / (campaignHolders + otherMail)
 	needCases(t, "listings in the surge", o.listings[0]+o.listings[1], int(best*4/5*surgeEnds.Seconds()))
-}
-
-// The same, but each relay sends all that it has again after every second. To read that must not keep its node full for good.
-func TestSlowCoresRecoverThoughTheirRelaysSendAllAgain(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it takes half a minute")
-	}
-	t.Parallel()
-	const capacity = 40.0
-	o := surge{hops: 1, oneQueue: true, lie: trace.Throttle, rate: 5 * capacity, cpu: 0.25}.play(t)
-	best := capacity * honestPeers / (campaignHolders + otherMail)
-	needCases(t, "listings in the surge", o.listings[0]+o.listings[1], int(best*2/3*surgeEnds.Seconds()))
 }
 
 // Their mail fills the machines, and two sevenths of the peers are cut off for 15 s.
@@ -162,7 +153,7 @@ func (s surge) play(t *testing.T) (o outcome) {
 		Sizes: map[string]int{"committee_size": 8, "links": 16, "paths": 6, "jury_size": 32, "hops": s.hops},
 	}
 	hs := newHardship(t, "steady", options)
-	hs.lines, hs.oneQueue = nil, s.oneQueue
+	hs.lines = nil
 	usual, all := trace.Limits{Cores: 2, Speed: 0.4}, rand.New(rand.NewPCG(1, 1)).Perm(options.Nodes)
 	if s.thin {
 		usual.Speed, usual.MbitPerS = 1, 1
@@ -175,18 +166,46 @@ func (s surge) play(t *testing.T) (o outcome) {
 		trace.Line{T: surgeEnds.Seconds(), Fault: trace.Limit, Peers: all, Limits: usual},
 	)
 	s.mail(hs, slices.DeleteFunc(slices.Clone(all), hs.lies))
+	slowest := hs.timeCertifying(surgeEnds + surgeEpoch)
 	h, summary := hs.recordCalm(t)
+	o.slowestAfter = slowest()
 	o.staleShare = summary.StaleShare
 	for _, f := range check.Run(h).Flags {
 		f.Took -= params.Lease(surgeEpoch) // This times the network's work, which the lease follows.
 		if at := f.From + f.Took; f.Listed && at < surgeEnds {
 			o.listings[at/surgeEpoch]++
 		}
-		if f.From >= surgeEnds+surgeEpoch {
-			o.slowestAfter = max(o.slowestAfter, f.Took)
-		}
 	}
 	return o
+}
+
+// timeCertifying times the campaigns from some moment on, until 95% of the honest peers have their certificates. They are shown only after a lease, whose length varies.
+func (hs *hardship) timeCertifying(from time.Duration) (slowest func() time.Duration) {
+	campaigns := slices.DeleteFunc(slices.Clone(hs.lines), func(l trace.Line) bool { return len(l.To) < campaignHolders || l.At() < from })
+	lacks, took := map[roster.ID][]trace.Line{}, map[string][]time.Duration{}
+	for id := range roster.ID(hs.header.Nodes) {
+		lacks[id] = slices.Clone(campaigns)
+	}
+	hs.ticked = func(at time.Duration, id roster.ID, l *list.List) {
+		lacks[id] = slices.DeleteFunc(lacks[id], func(c trace.Line) (has bool) {
+			if at >= c.At() {
+				if _, has = l.Certified(parse(history.Item{Scheme: "stamp", Fingerprint: c.Deliver})); has {
+					took[c.Deliver] = append(took[c.Deliver], at-c.At())
+				}
+			}
+			return has
+		})
+	}
+	return func() (slowest time.Duration) {
+		const enough = (95*honestPeers + 99) / 100
+		for _, c := range campaigns {
+			if len(took[c.Deliver]) < enough {
+				return time.Hour
+			}
+			slowest = max(slowest, took[c.Deliver][enough-1])
+		}
+		return slowest
+	}
 }
 
 // mail has a fifth of its deliveries in campaigns, each with five holders.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/liar"
 	"tallyfold.org/tallyfold/internal/lab/play"
@@ -36,6 +37,7 @@ type world struct {
 	oracle     oracle
 	den        *liar.Den
 	overhear   func(at time.Duration, from, to roster.ID, frame []byte)
+	ticked     func(at time.Duration, id roster.ID, l *list.List)
 	standIns   *standIns // nil unless only a slice of the nodes runs
 }
 

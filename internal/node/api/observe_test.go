@@ -1,10 +1,16 @@
 package api
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/samber/lo"
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
@@ -172,4 +178,45 @@ func TestAStampIsNotSavedByAnotherSourcesReceipt(t *testing.T) {
 			t.Errorf("with the sources %v pending, it is %s", pending, got)
 		}
 	}
+}
+
+type full struct{ peer.Machine }
+
+func (full) Screen(clock.Time, []evidence.Item, int) error { return &peer.Refusal{Delay: time.Second} }
+
+type fullNode struct{ *fake }
+
+func (fullNode) With(use func(clock.Time, peer.Machine)) { use(clock.Time{}, full{}) }
+
+// postToFullNode returns a function that sends a batch of so many stamps.
+func postToFullNode(tb testing.TB, stamps int) func(client.Wait) {
+	body, _ := json.Marshal(map[string]any{"observations": lo.Times(stamps, func(i int) client.Observation {
+		return client.Observation{Fingerprint: fmt.Sprintf("%040x", i), Scheme: "stamp", Evidence: make([]byte, evidence.Bytes)}
+	})})
+	s := &server{node: fullNode{newFake()}, calls: callCounts{maxWaiting: maxRequests}}
+	return func(wait client.Wait) {
+		if _, err := s.observe(httptest.NewRequest("POST", "/?wait="+string(wait), bytes.NewReader(body))); !errors.Is(err, peer.ErrFull) {
+			tb.Fatal(err)
+		}
+	}
+}
+
+func TestARefusalIsKeptBackUnlessTheCallerWantsNoWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for wait, want := range map[client.Wait]time.Duration{client.WaitDisk: time.Second, client.WaitNone: 0} {
+			began := time.Now()
+			if postToFullNode(t, 2)(wait); time.Since(began) != want {
+				t.Errorf("with wait=%s it took %v", wait, time.Since(began))
+			}
+		}
+	})
+}
+
+func BenchmarkARefusedObservation(b *testing.B) {
+	const stamps = 500
+	post := postToFullNode(b, stamps)
+	for b.Loop() {
+		post(client.WaitNone)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*stamps), "ns/op")
 }

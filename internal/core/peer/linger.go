@@ -1,0 +1,24 @@
+package peer
+
+// With no window, a report that comes very late finds the others of its epoch gone. Full machines make reports that late, so they keep theirs for longer.
+
+import (
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/rules"
+)
+
+// linger returns the first epoch whose reports the members keep, once those before the oldest have expired.
+func (p *Peer) linger(oldest uint64) uint64 {
+	c := &p.calendar
+	if p.ownTerm().keeper != nil || p.now.Mono >= c.lingersUntil || p.now.StoredBytes > params.LingerBytes {
+		return oldest
+	}
+	return max(c.firstStored, rules.Before(oldest, params.LingerEpochs))
+}
+
+// noteLateness is called at least once a second.
+func (p *Peer) noteLateness() {
+	if p.now.Pressed || p.late.Len() > 0 {
+		p.calendar.lingersUntil = p.now.Mono + p.cfg.Genesis.Epoch
+	}
+}

@@ -1,0 +1,15 @@
+# Full machines forgot reports before the rest had come (P12, L130 e, U3): narrowed
+
+**Found by** a model that tested late mail, and had not written the code.
+
+**How it showed.** With no window, four relays confirmed 8,000 campaigns in a cut. After a reseed and many kills during the backlog, 777 were never listed, and 2,007 when we ran it again.
+
+**Cause.** By reading: a member forgets an epoch's reports after four more, so holders whose reports are saved further apart than that never meet. An ambush shows it without any restart.
+
+**Fix.** While its machine is full, or it has arrears, a member keeps old reports for up to 16 more epochs, within 192 MiB.
+
+**Still open.** Those reports are not handed to a new roster version, and a calm member does not wait for a relay that is cut off. To keep them for that would be a window.
+
+**Tests.** `TestFullMachinesKeepReportsForThoseThatComeVeryLate` (`internal/lab/ambush`).
+
+**Cost.** That memory, and as many more files of the log.
