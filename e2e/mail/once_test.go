@@ -123,7 +123,7 @@ func TestMailFromOneEximToAnotherIsJudgedOnce(t *testing.T) {
 	n, port, spam := start(t, "claim"), freeAddress(t), letter("watches.example", 0, pitch)
 	n.startScanPort(port, []string{"--scan", port})
 	n.allow(0, "recipient abuse@*\n")
-	backup, primary := eximBefore(t, port), eximBefore(t, port)
+	backup, primary := eximBefore(t, port, "mx.relay.example", "backup.relay.example"), eximBefore(t, port)
 	backup.await("abuse", spam, "delivered [allowed;")
 	backup.send("abuse", spam)
 	before := n.checked(0)

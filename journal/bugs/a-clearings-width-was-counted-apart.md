@@ -1,4 +1,4 @@
-# A clearing's width was counted apart from its askers (F41, F43)
+# A clearing's width was counted apart from its askers (F41, F43, F72)
 
 **Found by** a model that tested the fixes of the mail connectors, and had not written them.
 
@@ -11,3 +11,5 @@
 **Tests.** `TestOnlyRequestsThatFitAreCounted`, `TestAClearingCoversWhatEnoughOfItsAskersMeant`, `TestRevising`.
 
 **Cost.** The lookup of mail that is both cleared and spam reads its askers' requests.
+
+The next tester found that a signed letter's request, which now has its outline, cleared unsigned phishing copies (F72). It now says that those are not meant: `TestClearingSignedMailLeavesOutItsUnsignedPhishingCopies`.

@@ -1,4 +1,4 @@
-# A `Received` line borrowed a header, or skipped the scan (F40, F44, F46, F47)
+# A `Received` line borrowed a header, or skipped the scan (F40, F44, F46, F47, F70, F73)
 
 **Found by** models that tested the fixes of the mail connectors, and had not written them.
 
@@ -12,3 +12,5 @@ Two leads came from reading: a forged line that came by loopback skipped the sca
 **Tests.** `TestAClientThatMayBeAStrangerPassesOnOnlyTheVerySameMessage`, `TestAnotherAuthorShedsNoMarkAndBorrowsNoFavour`, `TestOnlyAMessageThatHasPassedKeepsItsHeader`, `TestAQueueIdThatIsUsedAgainBringsNoMark`, `TestAcceptedMailIsNotJudgedByAMilterThatHasJustStarted`, `TestMailFromOneEximToAnotherIsJudgedOnce`.
 
 **Cost.** One more setting. Mail that returns to port 25 by loopback, after a restart of the milter, is judged again.
+
+The next tester got past the test of the body by a line that said `ESMTPSA` (F70), and had Postfix's own line misread by the greeting `by` (F73). The body now comes first, and the greeting is skipped. The same tests have those cases.

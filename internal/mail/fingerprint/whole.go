@@ -59,7 +59,7 @@ func (b *body) whole(s Sketch, personal bool) (sum []byte, bare bool) {
 	}
 	for _, target := range slices.Sorted(maps.Keys(found.all)) {
 		_, _ = io.WriteString(digest, target+"\n")
-		bare = bare && s.outlines(target)
+		bare = bare && !found.all[target] && s.outlines(target)
 	}
 	return digest.Sum(nil), bare
 }
@@ -81,7 +81,8 @@ type targets struct {
 	// site is the author's registered domain.
 	site       string
 	recipients string
-	all        map[string]bool
+	// all says of each whether it is more than a host.
+	all map[string]bool
 }
 
 // addPage reads hidden elements and comments too, since some mail program may show them.
@@ -154,7 +155,7 @@ func (t targets) add(link string) {
 	if plain && !redirects && strings.HasSuffix("."+host, "."+t.site) {
 		link = host
 	}
-	t.all[link] = true
+	t.all[link] = t.all[link] || len(path) > 1
 }
 
 // digestLines takes a file as it is encoded, but for its line breaks. That spares decoding it.

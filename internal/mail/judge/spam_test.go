@@ -246,6 +246,7 @@ func TestReportsOfACopyWithItsOutlineDoNotMarkTheOriginal(t *testing.T) {
 	for _, clone := range []string{
 		campaigned + "020 555 0100", "Reply-To: a@thief.example\n" + campaigned, campaigned + "a@thief.example", campaigned + "thief.example",
 		campaigned + "https://garden.example/thief", campaigned + "https://thief.garden.example/",
+		"From: a@garden.example\n" + campaigned + "https://garden.example/thief",
 	} {
 		if f, _ := newJudge(t).Judge(denounced(t, message(clone, ""), client.Popular), message(campaigned, ""), time.Now()); f.Marked() {
 			t.Errorf("%q gets it %+v", clone, f)

@@ -40,6 +40,9 @@ func Of(raw []byte, signer string) (keys [][]byte, err error) {
 			keys = append(keys, fingerprint.NarrowKey(m.Keys[0].Fingerprint))
 		}
 	}
+	if unsigned := signedBy("", sketch).Keys; len(unsigned) > 0 && !slices.Contains(saved.signers(signer), "") {
+		keys = append(keys, fingerprint.NarrowKey(unsigned[0].Fingerprint)) // Unsigned copies share its outline, and are not meant.
+	}
 	if changed {
 		return nil, fmt.Errorf("it came with the key %s, which this copy does not have: it was changed since, or has another signer; "+
 			"give the message as it came, or that fingerprint", scored)

@@ -129,3 +129,11 @@ func TestACopyThatCameInAnOutageIsClearedWidely(t *testing.T) {
 		}
 	}
 }
+
+func TestClearingSignedMailLeavesOutItsUnsignedPhishingCopies(t *testing.T) {
+	unsigned, _ := Of([]byte(news), "")
+	keys, err := Of([]byte(news), "parish.example")
+	if err != nil || !strings.Contains(fmt.Sprintf("%x", keys), fmt.Sprintf("%x", fingerprint.NarrowKey(unsigned[0]))) {
+		t.Errorf("its outline covers them (%v)", err)
+	}
+}

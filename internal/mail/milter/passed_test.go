@@ -37,6 +37,7 @@ func TestOnlyAMessageThatHasPassedKeepsItsHeader(t *testing.T) {
 		"back by sendmail":       {"sendmail", "B2", queued + empty, kept},
 		"copied by a stranger":   {"192.0.2.7", "B2", ours + queued + empty, "remove 1\n" + judged},
 		"from an unnamed backup": {"192.168.7.7", "B2", queued + plain, kept},
+		"after the greeting by":  {"sendmail", "B2", strings.Replace(queued, "a.example", "by", 1) + empty, kept},
 		"by one on the LAN":      {"192.168.7.7", "B2", queued + empty, judged},
 		"altered":                {"192.0.2.7", "A1", "X-Tallyfold: known\r\n" + empty, "remove 1\n" + judged},
 		"never queued here":      {"127.0.0.1", "B2", ours + empty, "remove 1\n" + judged},
@@ -134,7 +135,7 @@ func TestAClientThatMayBeAStrangerPassesOnOnlyTheVerySameMessage(t *testing.T) {
 			address := serve(t, configFor(node))
 			arrival{client: "192.0.2.7", queueID: "A1", message: plain}.at(t, address)
 			node.last.Store(nil)
-			arrival{daemon: "INBOUND", client: from, queueID: "B2", message: received("mx (Postfix) with ESMTP id A1") + plain + more}.at(t, address)
+			arrival{daemon: "INBOUND", client: from, queueID: "B2", message: received("mx (Postfix) with ESMTPSA id A1") + plain + more}.at(t, address)
 			if (node.last.Load() != nil) != judged {
 				t.Errorf("from %s, with %q added, want judged to be %v", from, more, judged)
 			}

@@ -35,6 +35,8 @@ type place struct{ server, queueID string }
 var (
 	// receivedHere is the field of sendmail, or of a filter that the message is piped through.
 	receivedHere = regexp.MustCompile(`^\s*(from localhost\s+)?by\s`)
+	// greeting is the client's own word, and may be "by".
+	greeting     = regexp.MustCompile(`^\s*from\s+\S+`)
 	receivedFrom = regexp.MustCompile(`^\s*from\s+\S+\s+\((?:(\S+)\s+)?\[(?:IPv6:)?([^\]]+)\]`)
 	// Exim has its comments after the protocol, and Postfix before it.
 	receivedBy = regexp.MustCompile(`(?:^|\s)by\s+(\S+)(?:\s+\(([^)]*)\))?(?:\s+with\s+(?:((?i)\w*MTPS?A)\b|[\w-]+))?` +
@@ -43,7 +45,7 @@ var (
 
 func readHop(received string) (h hop) {
 	received = strings.Clone(received[:min(len(received), maxHopBytes)])
-	if found := receivedBy.FindStringSubmatch(received); found != nil {
+	if found := receivedBy.FindStringSubmatch(greeting.ReplaceAllString(received, "")); found != nil {
 		h = hop{place: place{found[1], found[4]}, program: found[2], authenticated: found[3] != ""}
 	}
 	if found := receivedFrom.FindStringSubmatch(received); found != nil {
@@ -160,10 +162,10 @@ func (s *Site) Passed(a Arrival) (Earlier, bool) {
 	// A local user can speak SMTP too. But Postfix may rewrite From on a later pass, and that must shed no score.
 	mayBorrow := addressOf(a.Client).IsLoopback() && !finding.Marked() && !finding.Hinted()
 	switch {
-	case h.authenticated:
-	case h.queueID == "" && a.Way != Sendmail && a.Way != Accepted:
+	case remembered && a.Way == Inbound && addressOf(a.Client).IsLoopback() && (first.body != a.Body || h.server == a.Server && !first.is(a)):
 		return Earlier{}, false
-	case remembered && a.Way == Inbound && addressOf(a.Client).IsLoopback() && first.body != a.Body:
+	case h.authenticated && !remembered:
+	case h.queueID == "" && a.Way != Sendmail && a.Way != Accepted:
 		return Earlier{}, false
 	case remembered && (first.author == a.author() || !mayBorrow):
 		return Earlier{first.result, h.server == a.Server}, true
