@@ -22,7 +22,7 @@ import (
 )
 
 // WholeVersion is as [Version], for the keys of that digest alone.
-const WholeVersion = "tallyfold whole 7.f6c2edb0"
+const WholeVersion = "tallyfold whole 7.831a4465"
 
 // linkAttributes have a link as their whole value, whatever its form.
 var linkAttributes = []string{"href", "src", "action", "formaction", "background", "data", "poster", "srcset", "xlink:href"}

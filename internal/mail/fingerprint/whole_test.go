@@ -36,7 +36,7 @@ func TestNoTwoMessagesWithOtherLinksOrFilesShareTheirWhole(t *testing.T) {
 		linking(""), linking("www.thief.example"), linking("thief.example/pay"), linking("pay@thief.example"), linking("192.0.2.7/pay"),
 		linking(`<form action="//thief.example">`), linking(`<base href="http://thief">`), linking(`<!--[if mso]><a href="http://thief/"><![endif]-->`),
 	}
-	for _, number := range []string{"+1 555 0142", "+1 555 0143", "NL02ABNA0123456789", "NL02ABNA0123456798"} {
+	for _, number := range []string{"$club24", "$thief24", "+1 555 0142", "+1 555 0143", "NL02ABNA0123456789", "NL02ABNA0123456798"} {
 		messages = append(messages, linking(strings.Repeat(sentence, 3)+number))
 	}
 	for _, fields := range []string{"Reply-To: a@thief.example\r\n", "Reply-To: news@shop.example, b@thief.example\r\n", "Cc: c@thief.example\r\nReply-To: c@thief.example\r\n"} {

@@ -76,7 +76,7 @@ type text struct {
 	skipped, capitals int
 	// keyless says that an earlier such run could be a letter, of which nothing reaches the copy key.
 	keyless bool
-	// figures is a hash of its digits, but for those in links and addresses. It is 0 if there are none.
+	// figures is a hash of its tokens that have a digit, but for links and addresses. It is 0 if there are none.
 	figures uint64
 	// start is the text as it was written. It decides only whether the message is spared, and reaches no key.
 	start []byte
@@ -327,9 +327,10 @@ func blankLinks(phrase []rune) (blanked int) {
 
 // note keeps what tells a link, an address, a number and encoded text apart.
 func (k *token) note(r rune) {
+	k.figures = scramble(k.figures) + uint64(r)
 	switch {
 	case unicode.IsDigit(r):
-		k.digits, k.figures = k.digits+1, pairOf(k.figures, uint64(r))
+		k.digits++
 	case r == '@':
 		k.address = !k.path
 	case r == '/':
