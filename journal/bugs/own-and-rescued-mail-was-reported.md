@@ -1,4 +1,4 @@
-# Users' own mail, and rescued mail, was reported as spam (F54, F56)
+# Users' own mail, and rescued mail, was reported as spam (F54, F56, F71)
 
 **Found by** a model that tested the fixes of the mail connectors, and had not written them.
 
@@ -6,7 +6,7 @@
 
 **Cause.** Own mail was known only by SpamAssassin's header, and `report` read no flag.
 
-**Fix.** Mail with no header of ours is a user's if its `Received` lines show a submission and no other site. A flagged file is left out.
+**Fix.** Mail with no header of ours is a user's if its `Received` lines show a submission and no other site. At first a submission to any server passed, if the mail then came by loopback (F71). A flagged file is left out.
 
 **Tests.** `TestMailThatCameAsKnownOrAllowedIsNotReported`, and `report.txtar` in `internal/cli`.
 

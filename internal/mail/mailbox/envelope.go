@@ -44,14 +44,26 @@ type Envelope struct {
 
 var (
 	withSMTP   = regexp.MustCompile(`(?i)\swith\s+\w*smtp`)
+	byServer   = regexp.MustCompile(`(^|\s)by\s+\S+`)
 	byUser     = regexp.MustCompile(`(?i)\swith\s+(\w*smtps?a|local)\b|\(Postfix, from userid`)
 	byLoopback = regexp.MustCompile(`^from\s+\S+\s+\((\S+\s+)?\[(127\.|IPv6:::1\])`)
 )
 
+// isSubmitted looks for a user's hop, below none but those by which that same server had the message back from a filter.
 func isSubmitted(received []string) bool {
-	return slices.ContainsFunc(received, byUser.MatchString) && !slices.ContainsFunc(received, func(hop string) bool {
-		return withSMTP.MatchString(hop) && !byUser.MatchString(hop) && !byLoopback.MatchString(hop)
-	})
+	server := ""
+	for _, hop := range received {
+		switch by := strings.TrimSpace(byServer.FindString(hop)); {
+		case byUser.MatchString(hop):
+			return server == "" || by == server
+		case !withSMTP.MatchString(hop):
+		case !byLoopback.MatchString(hop):
+			return false
+		case server == "":
+			server = by
+		}
+	}
+	return false
 }
 
 // Describe reads a message's header, as far as it is well formed.

@@ -35,6 +35,7 @@ func TestMailThatCameAsKnownOrAllowedIsNotReported(t *testing.T) {
 		"scanned by its sender too":   {allowed + "X-Spam-Tallyfold: not_popular; fingerprint=ab\r\n" + plain, nil, client.Allowed},
 		"a user's, with no header":    {submitted + plain, nil, client.Uncounted},
 		"another site's user's":       {"Received: from a.example ([192.0.2.7]) by mx with ESMTP\r\n" + submitted + plain, nil, client.Taken},
+		"the same, by a proxy":        {"Received: from a.example ([127.0.0.1]) by ours with ESMTP\r\n" + submitted + plain, nil, client.Taken},
 		"never signed":                {known + plain, nil, client.Taken},
 		"straight from its sender":    {allowed + plain, http.Header{"Client-Ip": {"192.0.2.7"}}, client.Taken},
 		"SpamAssassin says otherwise": {"X-Spam-Tallyfold: popular; fingerprint=ab\r\n" + allowed + plain, nil, client.Taken},
