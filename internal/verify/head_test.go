@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -42,4 +43,13 @@ func TestHeads(t *testing.T) {
 		tc.tamper(&c)
 		expect(t, tc.name, c, tc.want)
 	}
+}
+
+// Version 2 has yet to reach the members, so 23 of the 40 sign as witnesses of version 1.
+func TestALateVersionVoidsNoHead(t *testing.T) {
+	if knownbug.Open(t, "J63", `roster 2 had replaced`) {
+		return
+	}
+	w, _ := versions()
+	expect(t, "a true head", head(w, secondFrom+3, 23, 0), "signed that")
 }
