@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
@@ -31,10 +32,12 @@ func TestASlowCampaignIsListed(t *testing.T) {
 	}
 	hasHolders(6, 0, 1, 2)
 	last := newMessage("slow")
-	if got, err := n.client(0).Lookup(t.Context(), last.fingerprint, ""); err != nil || got.Status == client.Popular {
-		t.Fatalf("with three holders the answer is %+v (%v)", got, err)
+	for end := time.Now().Add(params.Lease(epoch) + params.HeadSpread + params.NameAfter); time.Now().Before(end); time.Sleep(epoch / 10) {
+		if got, err := n.client(0).Lookup(t.Context(), last.fingerprint, ""); err != nil || got.Status == client.Popular {
+			t.Fatalf("with three holders the answer is %+v (%v)", got, err)
+		}
 	}
-	n.deliver(last, client.WaitDisk, 3)
+	n.deliver(newMessage("slow"), client.WaitDisk, 3)
 	for i := range peers {
 		n.awaitListed(i, last, threshold)
 	}

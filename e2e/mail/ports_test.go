@@ -58,6 +58,35 @@ func TestThePortsAnswerFromMemory(t *testing.T) {
 	n.dig(last, "status: NXDOMAIN", digest, "A")
 }
 
+// Among nine, five claims are popular, and four are only reported.
+func TestAFewClaimsHideNoPastListingFromTheHeaderOrThePorts(t *testing.T) {
+	t.Parallel()
+	const members, asked = 9, 0 // It is one of the four, so asking it adds no holder.
+	h, spam := lapsing(10), personalised(asked)
+	h.Nodes, h.Popular, h.Rare = members, 5.0/members, 2.0/members
+	n, key, digest := startWithPortsAnd(t, h), keysOf(t, spam, "")[0], pyzorDigest(t, spam)
+	r, keys := n.relay(asked, relayOptions{}), []string{key, digest}
+	list := func(holders int, status string) {
+		for i := range holders {
+			n.claim(i, keys)
+		}
+		for _, k := range keys {
+			n.awaitStatus(asked, "claim", k, status)
+		}
+	}
+	list(5, client.Popular)
+	list(0, client.NotPopular)
+
+	list(4, client.Reported)
+	awaitOutput(t, "remembered: it was listed", "", "tallyfold", "check", "--dir", n.nodeDir(asked), key)
+	r.await("reader", spam, "delivered [remembered; score=2;")
+	n.dig(asked, "127.0.0.3", digest, "A")
+	n.pyzor(asked, " s ago')\t5\t0", spam, "check")
+	for _, k := range keys { // Those answers did not wait for the claims to lapse.
+		n.awaitStatus(asked, "claim", k, client.Reported)
+	}
+}
+
 func (n network) settings(i int) home.Config {
 	n.t.Helper()
 	config, err := home.ReadConfig(n.nodeDir(i))

@@ -90,7 +90,7 @@ func TestSlowLiarsInACutDoNotDelayCatchingUp(t *testing.T) {
 	item := n.item(evidence.Stamp, 0)
 	n.deliver(item, span(10, 20)...)
 	n.during(10*time.Second, release)
-	if n.count(item) == 0 || n.status(victim).Listed > 0 {
+	if n.count(item) == 0 || n.peers[victim].List().Entries() > 0 {
 		t.Fatal("the peer has missed nothing")
 	}
 	cut = false

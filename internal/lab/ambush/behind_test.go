@@ -28,7 +28,7 @@ func TestAPeerThatKnowsItsClockIsSlowDeniesNothingThatItRefused(t *testing.T) {
 	a.deliver(item, others...)
 	var wrong time.Duration
 	a.within(epoch/2, func() bool {
-		if a.flagged(item, others...) && a.verdicts(item, slow)["not_popular"] > 0 {
+		if a.certified(item, others...) && a.verdicts(item, slow)["not_popular"] > 0 {
 			wrong += params.Tick
 		}
 		return false
@@ -172,5 +172,7 @@ func TestAPeerDeniesNothingThatIsListedEarlyInACut(t *testing.T) {
 	a.deliver(item, others...)
 	if a.within(10*time.Second, func() bool { return a.flagged(item, others...) && a.verdicts(item, alone)["not_popular"] > 0 }) {
 		t.Errorf("%v into its cut, it denies a listed item", a.elapsed-cutAt)
+	} else if !a.flagged(item, others...) {
+		t.Errorf("the others say %v", a.verdicts(item, others...))
 	}
 }

@@ -82,8 +82,8 @@ func TestSavedReportsAreListedHoweverLateAJuryWorks(t *testing.T) {
 						t.Error("the listing has no certificate")
 					}
 				}
-				if w.run(7 * epoch); w.status(12).Listed > 0 || w.debts(w.Roster.IDs()...) > 0 {
-					t.Errorf("seven epochs later %d items are listed, and %d proofs owed", w.status(12).Listed, w.debts(w.Roster.IDs()...))
+				if w.run(7 * epoch); w.peers[12].List().Entries() > 0 || w.debts(w.Roster.IDs()...) > 0 {
+					t.Errorf("seven epochs later %d items are listed, and %d proofs owed", w.peers[12].List().Entries(), w.debts(w.Roster.IDs()...))
 				}
 			})
 		})
@@ -130,7 +130,7 @@ func TestLiarsCannotListALapsedItemAgain(t *testing.T) {
 		a.await("the empty disk to be filled", 20*time.Second, func() bool { return !a.stale(a.honest[5]) })
 		a.during((list.LapsedEpochs+8)*a.Genesis.Epoch, func() {
 			a.say(a.liars[0], a.Message(proof, a.epoch()), a.honest...)
-			if a.status(a.honest[0]).Listed > 0 || a.countStale(a.honest...) > 0 {
+			if a.peers[a.honest[0]].List().Entries() > 0 || a.countStale(a.honest...) > 0 {
 				t.Fatalf("in epoch %d the honest peers say %v", a.epoch(), a.verdicts(item, a.honest...))
 			}
 		})
@@ -156,7 +156,7 @@ func TestPeersThatMissedAListingDoNotRepeatItOrWaitForIt(t *testing.T) {
 			t.Fatalf("setting up: the five have %d debts", w.debts(all[:5]...))
 		}
 		w.during((params.DoubtfulTries+3)*w.Genesis.Epoch, func() {
-			if w.status(8).Listed > 0 || w.countStale(all...) > 0 {
+			if w.peers[8].List().Entries() > 0 || w.countStale(all...) > 0 {
 				t.Fatalf("in epoch %d the peers say %v", w.epoch(), w.verdicts(item, all...))
 			}
 		})
@@ -241,7 +241,7 @@ func TestRestartsInACutListNoLapsedItemAgain(t *testing.T) {
 		w.run(3 * time.Second)
 	}
 	w.parted = nil
-	if w.relink(); w.within(4*w.Genesis.Epoch, func() bool { return w.flagged(item, 6) }) {
+	if w.relink(); w.within(4*w.Genesis.Epoch, func() bool { return w.certified(item, 6) }) {
 		t.Error("the item is listed again, with no new copy")
 	}
 }
@@ -265,7 +265,7 @@ func TestARenewalListsNothingThatHasBeenListedWithItsReport(t *testing.T) {
 	var first rules.Entry
 	w.await("the listing", time.Minute, func() (listed bool) { first, listed = w.peers[6].List().Lookup(item); return listed })
 	w.during(10*w.Genesis.Epoch, func() {
-		if e, _ := w.peers[6].List().Lookup(item); e.CountedIn > first.CountedIn+1 {
+		if e, _ := w.peers[6].List().Certified(item); e.CountedIn > first.CountedIn+1 {
 			t.Fatalf("it was listed in epoch %d, and again in epoch %d with no new copy", first.CountedIn, e.CountedIn)
 		}
 	})

@@ -53,7 +53,7 @@ func among(ids, side []roster.ID) (n int) {
 	return n
 }
 
-// deniesWhatIsListed runs on, and says whether a peer denies an item half an epoch or more after another has listed it.
+// deniesWhatIsListed runs on, and says whether a peer denies an item after another has shown it.
 func (a *world) deniesWhatIsListed(item evidence.Item, limit time.Duration) bool {
 	says := func(verdict string) func() bool {
 		return func() bool { return a.verdicts(item, a.Roster.IDs()...)[verdict] > 0 }
@@ -62,7 +62,6 @@ func (a *world) deniesWhatIsListed(item evidence.Item, limit time.Duration) bool
 	if !a.within(limit, says("popular")) {
 		return false
 	}
-	a.run(halvesEpoch / 2)
 	return a.within(end-a.elapsed, says("not_popular"))
 }
 

@@ -121,7 +121,7 @@ func TestOldDisksTakeNoWordFromBeforeAPowerCut(t *testing.T) {
 	a.run(2 * time.Second)
 	lost := a.item(evidence.Stamp)
 	a.deliver(lost, all...)
-	a.within(5*time.Second, func() bool { return a.flagged(lost, all...) })
+	a.await("the listing", 5*time.Second, func() bool { return a.certified(lost, all...) })
 	a.kill(all...)
 	a.LiftAll()
 	for _, restore := range restores {

@@ -36,7 +36,7 @@ func TestLiarsCannotSwampAJuryWithTheWindowsOldCampaigns(t *testing.T) {
 			staleFor += step
 		}
 	})
-	if listed := a.status(a.honest[0]).Listed; staleFor > 0 || listed > 1 || !a.flagged(item, a.honest...) {
+	if listed := a.peers[a.honest[0]].List().Entries(); staleFor > 0 || listed > 1 || !a.flagged(item, a.honest...) {
 		t.Errorf("%d items are listed, most peers were stale for %v, and 15 s after its delivery a campaign is %v", listed, staleFor, a.verdicts(item, a.honest...))
 	}
 }
@@ -86,7 +86,7 @@ func TestLiarsCannotListAllMailAtItsHoldersExpense(t *testing.T) {
 				a.say(a.liars[a.items%len(a.liars)], a.Message(proof, a.epoch()), a.honest...)
 			}
 		})
-		return a.status(a.honest[0]).Listed
+		return a.peers[a.honest[0]].List().Entries()
 	}
 	if fresh, backdated := listed(0), listed(2); backdated > 2*fresh {
 		t.Errorf("liars list %d items with fresh claims, and %d with backdated ones", fresh, backdated)
@@ -112,7 +112,7 @@ func TestLiarsCannotListOldMailAtItsHoldersExpense(t *testing.T) {
 		}
 	}
 	a.during(2*epoch, flood)
-	if listed := a.status(a.honest[0]).Listed; listed == 0 || listed > a.items/5 {
+	if listed := a.peers[a.honest[0]].List().Entries(); listed == 0 || listed > a.items/5 {
 		t.Errorf("liars list %d of %d items", listed, a.items)
 	}
 	item := a.item(evidence.Claim)
@@ -159,7 +159,7 @@ func TestLiarsPayForTheOldCampaignsThatTheyRenew(t *testing.T) {
 		}
 	}
 	a.during(2*epoch, flood)
-	if listed := a.status(a.honest[0]).Listed; listed == 0 || listed > a.items/5 {
+	if listed := a.peers[a.honest[0]].List().Entries(); listed == 0 || listed > a.items/5 {
 		t.Errorf("liars list %d of %d items", listed, a.items)
 	}
 	item := a.item(evidence.Stamp)

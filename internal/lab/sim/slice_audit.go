@@ -239,7 +239,7 @@ func (s *slice) judgeCount(f *auditedItem, r *SliceResult) {
 	}
 	r.Rare++
 	for _, n := range s.running {
-		if _, listed := n.process.machine.List().Lookup(f.item); listed && !n.liar {
+		if _, listed := n.process.machine.List().Certified(f.item); listed && !n.liar {
 			s.violate("promise 2: %v is listed with %d holders", f.item, f.holders)
 		}
 	}
