@@ -6,7 +6,7 @@
 
 **Cause.** A prover timed an item from the arrival of its last report, which on full machines is seconds after the delivery. It also took its first wait for its longest, though a recount's is entered later than it begins. Mail that passed the holder's backlog was not timed at all. And an outage was over for a juror once its arrears had left the disk, though they were not yet sent.
 
-**Fix.** On a full machine a wait begins at the date of the report with which the list fell short, but at most 8 s before the earlier estimate. Waits are kept in order. After a general outage a juror holds pulses back until its backlog has gone, and believes dates for 10 s more.
+**Fix.** On a full machine a wait begins at the date of the report with which the list fell short, but at most 8 s before the earlier estimate. Waits are kept in order. A juror is stale 1.5 s before the deadline, as its next tick may be that late: without that, 14 and 28 of about 2,100 answers were still too low at twenty times the capacity. After a general outage a juror holds pulses back until its backlog has gone, and believes dates for 10 s more.
 
 **Tests.** `TestTheDeadlineOfACountRunsWhileItsReportsAreOnTheirWay` (`internal/lab/ambush`).
 

@@ -55,8 +55,9 @@ func (p *Peer) weighBacklog() {
 	t.prover.UnsentFor, t.prover.AfterOutage = t.reporter.UnsentFor(), p.now.Mono < p.recoversUntil
 	unlistedFor := t.prover.Behind(p.now)
 	p.behind = p.fromOutage && owes || max(t.prover.UnsentFor, unlistedFor) >= params.Overdue(epoch)
+	const nextLook = params.Heartbeat * 3 / 2 // on a full machine
 	// The others may have listed it while the peer was cut off.
-	p.feed.Standing.Behind = min(unlistedFor, p.now.Mono-p.cutAt) >= params.Deadline(epoch) && !j.StandsBy()
+	p.feed.Standing.Behind = min(unlistedFor, p.now.Mono-p.cutAt) >= params.Deadline(epoch)-nextLook && !j.StandsBy()
 }
 
 // holdsUp says whether more mail would make the peer's items later still. Counts give way to new mail, so they hold up all of it that is not light.

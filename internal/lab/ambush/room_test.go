@@ -106,8 +106,8 @@ func TestTheDeadlineOfACountRunsWhileItsReportsAreOnTheirWay(t *testing.T) {
 		return m.Kind.In(wire.Reports, wire.Retries, wire.Copies, wire.Share, wire.Batch)
 	}))
 	a.deliver(item, up...)
-	if a.run(2*a.Genesis.Epoch + time.Second); a.countStale(up...) < len(up) {
-		t.Errorf("past the deadline the count is %d, and the peers say %v", a.count(item), a.verdicts(item, up...))
+	if a.run(2*a.Genesis.Epoch - 250*time.Millisecond); a.countStale(up...) < len(up) {
+		t.Errorf("a tick before the deadline the count is %d, and the peers say %v", a.count(item), a.verdicts(item, up...))
 	}
 }
 
