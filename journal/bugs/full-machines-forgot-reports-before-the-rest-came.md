@@ -10,6 +10,6 @@
 
 **Still open.** Those reports are not handed to a new roster version, and a calm member does not wait for a relay that is cut off. To keep them for that would be a window.
 
-**Tests.** `TestFullMachinesKeepReportsForThoseThatComeVeryLate` (`internal/lab/ambush`).
+**Tests.** `TestFullMachinesKeepReportsForThoseThatComeVeryLate` (`internal/lab/ambush`). `TestAReportThatIsEightEpochsLateMeetsThoseThatWereInTime` is expected to fail.
 
 **Cost.** That memory, and as many more files of the log.

@@ -10,6 +10,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -126,5 +127,19 @@ func TestFullMachinesKeepReportsForThoseThatComeVeryLate(t *testing.T) {
 	}
 	lost.Lift()
 	deaf.Lift()
+	w.await("the listing", 6*w.Genesis.Epoch, func() bool { return w.flagged(item, 6) })
+}
+
+// The same on calm machines, whose members cannot know that a relay is late.
+func TestAReportThatIsEightEpochsLateMeetsThoseThatWereInTime(t *testing.T) {
+	if knownbug.Open(t, "U3", `for the listing`) {
+		return
+	}
+	w := newTown(t, 7, 10*time.Second)
+	item := w.item(evidence.Stamp)
+	w.setApart(0)
+	w.deliver(item, 0, 1, 2, 3)
+	w.run(8 * w.Genesis.Epoch)
+	w.setApart()
 	w.await("the listing", 6*w.Genesis.Epoch, func() bool { return w.flagged(item, 6) })
 }
