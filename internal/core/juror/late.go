@@ -17,7 +17,9 @@ func (j *Juror) repeats(proof rules.Proof, e rules.Entry) bool {
 	return proof.Late() && j.list.Covered(e.Item, proof.CountedIn) >= e.Count && !j.list.Has(e)
 }
 
-func (j *Juror) doubts(proof rules.Proof) bool { return proof.Late() && !j.list.Sure(proof.CountedIn) }
+func (j *Juror) doubts(proof rules.Proof) bool {
+	return proof.Late() && j.list.Doubts(proof.Item, proof.CountedIn)
+}
 
 // payers returns the names under which a proof is paid for. What may be a replay makes no fresh report dear.
 func (j *Juror) payers(proof rules.Proof) []roster.ID {

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/rules"
@@ -36,7 +37,7 @@ type block struct {
 	file        uint64   // of the log that has it as it is, or 0
 }
 
-// A note has the top of an item's hash, its epoch less the block's first, and its count.
+// A note has the top of an item's hash, its epoch less the block's first, and the count that was shown. One with no count says that some was only held.
 const (
 	epochBits, countBits = 6, 21
 	countMask            = 1<<countBits - 1
@@ -118,7 +119,11 @@ func (m *lapsed) add(t *table) {
 		}
 	}
 	for item := range t.items {
-		more.notes = append(more.notes, m.hash(item)|(t.epoch-more.first)<<countBits|uint64(min(t.find(keyOf(item)).count(), countMask)))
+		k, note := keyOf(item), m.hash(item)|(t.epoch-more.first)<<countBits
+		count := t.entryAt(shown, k).Count
+		if more.notes = append(more.notes, note|uint64(min(count, countMask))); 0 < count && count < t.entry(k).Count {
+			more.notes = append(more.notes, note)
+		}
 	}
 	m.merge(more)
 }
@@ -149,23 +154,29 @@ func (l *List) hasForgotten(countedIn uint64) bool {
 
 // coveredEarlier is covered for the entries that have lapsed.
 func (l *List) coveredEarlier(k key, countedIn, since uint64) (count int) {
-	if l.lapsed == nil {
-		return 0
+	for e := range l.lapsed.of(k.item, since) {
+		count = max(count, l.worth(e, countedIn))
 	}
-	var hash uint64
-	for _, b := range slices.Backward(l.lapsed.blocks) {
-		if b.last < since {
-			break
+	return count
+}
+
+// of yields an item's notes from an epoch on.
+func (m *lapsed) of(item evidence.Item, since uint64) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		if m == nil || len(m.blocks) == 0 || m.blocks[len(m.blocks)-1].last < since { // So it is with most lookups, which need no hash.
+			return
 		}
-		if hash == 0 { // Most lookups are of recent epochs, and need none.
-			hash = l.lapsed.hash(k.item)
-		}
-		for i, _ := slices.BinarySearch(b.notes, hash); i < len(b.notes) && b.notes[i]&hashMask == hash; i++ {
-			e := Entry{Item: k.item, Count: int(b.notes[i] & countMask), CountedIn: b.first + b.notes[i]&^hashMask>>countBits}
-			if e.CountedIn >= since {
-				count = max(count, l.worth(e, countedIn))
+		hash := m.hash(item)
+		for _, b := range slices.Backward(m.blocks) {
+			if b.last < since {
+				return
+			}
+			for i, _ := slices.BinarySearch(b.notes, hash); i < len(b.notes) && b.notes[i]&hashMask == hash; i++ {
+				e := Entry{Item: item, Count: int(b.notes[i] & countMask), CountedIn: b.first + b.notes[i]&^hashMask>>countBits}
+				if e.CountedIn >= since && !yield(e) {
+					return
+				}
 			}
 		}
 	}
-	return count
 }

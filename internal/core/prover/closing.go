@@ -92,7 +92,7 @@ func (p *Prover) close(g role.Growth) (work int) {
 func (p *Prover) owing(g role.Growth) (owed plan, looked int) {
 	holders, sources := p.worthProving(p.tally, g.Item, g.Epoch)
 	if need, _ := p.seat.Rules.Least(g.Epoch); len(holders) >= need {
-		if highest, adds := p.planHighest(g.Item, g.Epoch, holders, sources, true); adds {
+		if highest, adds := p.planHighest(g.Item, g.Epoch, holders, sources, true); adds || p.restsOnHeld(g, highest.entry.Count) {
 			owed = highest
 		}
 	}
@@ -137,11 +137,22 @@ func (p *Prover) planDebt(now role.Moment, item evidence.Item) (next plan, news 
 		d.sift(p.seat.Rules, now.Epoch+1) // It may be handed to the next jury.
 		next, news = p.planFor(item, d.countedIn, true)
 	}
-	if next.debt = d; !news {
+	switch next.debt = d; {
+	case news:
+	case p.restsOnHeld(role.Growth{Item: item, Epoch: d.countedIn}, d.count):
+		p.set(now, p.watch(now, item), now.Mono+p.seat.EpochLength())
+	default:
 		p.debts.remove(d)
 	}
 	return next, news
 }
 
+// restsOnHeld says whether the list has some of a count only in an entry that may lapse before it is shown.
+func (p *Prover) restsOnHeld(g role.Growth, count int) bool {
+	return p.list.Shown(g.Item, g.Epoch) < min(count, p.list.Covered(g.Item, g.Epoch))
+}
+
 // doubts says whether a plan is of a debt that may have been listed while the peer was away.
-func (p *Prover) doubts(next plan) bool { return next.debt != nil && !p.list.Sure(next.debt.countedIn) }
+func (p *Prover) doubts(next plan) bool {
+	return next.debt != nil && p.list.Doubts(next.debt.item, next.debt.countedIn)
+}

@@ -150,7 +150,7 @@ func (ds *Debts) Tick(now role.Moment, oldest, latest uint64, peers int) {
 func (ds *Debts) carry(d *debt, file uint64) bool {
 	switch {
 	case ds.byItem[d.item] != d:
-	case ds.list.Covered(d.item, d.countedIn) >= d.count:
+	case ds.list.Shown(d.item, d.countedIn) >= d.count:
 		ds.remove(d)
 	default:
 		if _, ok := ds.disk.Append(wire.Message{Kind: DebtNote, Period: wire.Period{Epoch: file}, Body: d.pack()}); !ok {

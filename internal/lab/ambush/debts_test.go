@@ -310,3 +310,19 @@ func TestCopiesThatMetWithinTheWindowAreListedAfterACutThatOutlastsIt(t *testing
 	w.relink()
 	w.await("the listing", 8*w.Genesis.Epoch, func() bool { return w.certified(item, 0) })
 }
+
+// The new version's side of a cut certifies an item, which it cannot show. Its holders lose their disks, so they renew nothing.
+func TestWhatAVersionCertifiedIsShownThoughItLapsedBeforeThatTookOver(t *testing.T) {
+	w, _, five, rest := crossing{joins: true, madeInCut: true}.play(t)
+	item, holders, all := w.claimAt(0), rest[1:5], slices.Concat(five, rest)
+	w.deliver(item, holders...)
+	w.await("its certificate", w.Genesis.Epoch, func() bool { return w.certified(item, rest[0]) })
+	w.wipe(holders...)
+	w.run(7 * w.Genesis.Epoch)
+	w.parted = nil
+	w.relink()
+	w.await("all to show it", 4*w.Genesis.Epoch, func() bool { return w.flagged(item, all...) })
+	if w.run(7 * w.Genesis.Epoch); w.status(rest[0]).Listed > 0 || w.debts(all...) > 0 || w.countStale(all...) > 0 {
+		t.Errorf("seven epochs later %d proofs are owed, and the peers say %v", w.debts(all...), w.verdicts(item, all...))
+	}
+}
