@@ -121,34 +121,43 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `mail.TestAContentFilterLeavesTheFirstHeader`, `scan.TestSlownessIsBounded` | as named | The way back that has no milters takes the guide's new option. The second waits, after its checks, for its kept message to expire | read: the second, yes. The first is weaker: nothing now tries a way back with `no_milters` alone |
 | `e2e/mail` | the mail programs | They have the trust and the window of `init`. Those that need a listing to lapse still have no window, and two of them now run with both. The corpus keeps its liars' power | read: yes, and nearer to real use |
 | the end of `upgrade.TestARunningNetworkIsUpgradedNodeByNode`, from 958722a | votes from before the upgrade are carried in version 2 | That version now ends the unsafe trust, which the test also demands. The votes must be carried in version 3 | read: yes, and it adds 32c8f12 and the way back |
-| the simulator's price of a refused observation, and so every run in which a full node refuses mail | the promises under and after an overload | The lab's relay is again that of 32c8f12: [a gentler one](one-queue-for-confirmed-mail.md) had hidden L132. `TestSlowCoresRecoverThoughTheirRelaysSendAllAgain` is gone, as `TestSlowCoresGoOnListingAtFiveTimesTheirCapacity` plays a harder relay and asks for more. A full node only decodes what it refuses, which takes 3 µs and is priced at 5. It was priced at the 55 µs of one that is taken, or at nothing if it was refused unread. **With 55 µs for each first refusal, that test fails** (1,084 listings of 1,228) | not yet read |
-| the slowest listing after a `sim.surge` | an epoch after the relief, 95% of the peers list an item within 3 s, or 7 s on thin lines | The same limits hold for its certificate to reach them, which the simulator now shows the test. It no longer includes a sync and the lab's poll. Taking 7 s off the time to show it gave 7.3 and 7.6 s, as the lease takes 7.5 s or more | not yet read |
-| `sim.TestABurstOfCampaignsIsOutlived` | 167 listings a second in the ten seconds of a burst | The ten seconds begin one lease later, as nothing is shown sooner. In the first ten it had 154 to 256 | not yet read |
+| the simulator's price of a refused observation, and so every run in which a full node refuses mail | the promises under and after an overload | The lab's relay is again that of 32c8f12: [a gentler one](one-queue-for-confirmed-mail.md) had hidden L132. `TestSlowCoresRecoverThoughTheirRelaysSendAllAgain` is gone, as `TestSlowCoresGoOnListingAtFiveTimesTheirCapacity` plays a harder relay and asks for more. A full node only decodes what it refuses, which takes 3 µs and is priced at 5. It was priced at the 55 µs of one that is taken, or at nothing if it was refused unread. **With 55 µs for each first refusal, that test fails** (1,084 listings of 1,228) | @PRICE@ |
+| the slowest listing after a `sim.surge` | an epoch after the relief, 95% of the peers list an item within 3 s, or 7 s on thin lines | The same limits hold for its certificate to reach them, which the simulator now shows the test. It no longer includes a sync and the lab's poll. Taking 7 s off the time to show it gave 7.3 and 7.6 s, as the lease takes 7.5 s or more | read: yes for the jury, and a campaign that is never certified now fails it. It is easier by that sync and poll, and only promise 1 bounds the lease that follows |
+| `sim.TestABurstOfCampaignsIsOutlived` | 167 listings a second in the ten seconds of a burst | The ten seconds begin one lease later, as nothing is shown sooner. In the first ten it had 154 to 256 | read: yes. It moves by 7 s, which is less than a listing is held |
 | `ambush.TestClaimsThatHaveExpiredUnsignedAreDroppedAndCountInNoLaterEpoch` | unsigned claims are dropped after eight epochs, and never misdated | `…AreKeptAnd…`. Dropping them is the loss W2. It now wants every one kept; the rest is the same | read: yes |
 | `ambush.TestAHomeThatAllComesBackFromSnapshotsSignsNoLowCount` (P5) | as named | Its mark is off. Its members start as rebooted, which is what a real node finds. What is left of P5 has a marked test in `core/window` | read: yes; it did not pass before |
 | `sim.TestAFullMachineStaysCurrent` | under a twentieth of the answers are stale on a machine with far too few cores | Counts there are near or past their deadline, which is L130 c. The scene and the limit are the same, but answers are left out from when a confirmed campaign is nearly overdue until 9 s after its count is listed. In all, 27% were stale | read: the old limit was wrong. At 32c8f12, 6,322 of the 6,676 answers were current while 128 or more campaigns were overdue. But one late campaign excuses every answer, and nine tenths could be excused. Now a third must be in time: 5,116 are, and 3,649 were. Its demand to be stale while behind has no case today |
 | the lab's checker, on entries with `late_by` | an entry expires three epochs after it was counted | It adds `late_by` to that | read: weaker, since it took the peer's word. It now wants the epoch closed, the jury's begun, and the count not long shown by most: `TestOnlyWhatIsLateMayExpireLate`. A repeat is excused if over 38% lied or were away |
-| the promise check's `lapses` | nothing is listed again without cause | It took a relay to renew when it restarts, even in a cut, and so failed 33 true entries of `long_faults`. A relay now has the same 5 s from when it runs and hears its neighbours. A saved report may no longer be renewed; a count that no jury could list may come late, once | changed by the second reader, and not read by another. Its planted lie is the same, and is caught |
-| `expires` and the counts, in both outside checks | as the lab's checker | They read `late_by`, and a new rule, `late`, judges it | the same; each `late` catches a planted replay |
-| the promise check's `takes_mail`, `warns` and `drains` | mail is never refused; a node warns only while it holds mail back | A full node now refuses. That one 429 is allowed, and only in a declared overload and the two epochs after it. The node must warn meanwhile, and have stopped by the end | changed by the second reader, and not read by another. Their planted lies are caught |
+| the promise check's `lapses` | nothing is listed again without cause | It took a relay to renew when it restarts, even in a cut, and so failed 33 true entries of `long_faults`. A relay now has the same 5 s from when it runs and hears its neighbours. A saved report may no longer be renewed; a count that no jury could list may come late, once | changed by the second reader. Read by a third: yes, and stricter for saved reports. A debt is excused only after an epoch in which promise 1 was, and only until most have shown its count |
+| `expires` and the counts, in both outside checks | as the lab's checker | They read `late_by`, and a new rule, `late`, judges it | read by a third: yes, as is the lab's `checkLate`. Holders are judged in the epoch that the entry names, so `late_by` buys no count |
+| the promise check's `takes_mail`, `warns` and `drains` | mail is never refused; a node warns only while it holds mail back | A full node now refuses. That one 429 is allowed, and only in a declared overload and the two epochs after it. The node must warn meanwhile, and have stopped by the end | changed by the second reader. Read by a third: `takes_mail` is weaker by just that refusal, which the API now documents; its planted lie is the same 429 on a calm network. The other two are stricter |
 | `link.TestGuestsHaveOnlySoManyPlaces`, and three tests that fill those places | guests are bounded, and keep no peer out | There are two pools, each with the old bound, and the tests fill both | read: yes, though twice as many guests fit |
 | `cli`: `authority.txtar` | a vote for a small jury warns | It is refused | read: yes. `refusals.txtar` still has the warning |
 | `remember`'s helper `onHead`; `service`'s hall; the lab's genesis | as their tests are named | Members have kept their disks; networks name their trust, so that no version is made for that | read: yes; no assertion has changed |
 | `e2e/upgrade`: the golden folders | what was stored opens | Both releases. Log 4 is held to the bytes of log 3, and an unpacked mark passes for the original | read: yes, and stricter |
 | five planted bugs in `hardships.toml`; `fingerprint.TestVectors`; `verify`'s valid receipt | as named | They follow the code. The vectors are the same, and the receipt has its pledge | read: yes. The planted bugs were not run |
 | a case of `mark.TestWhatTheMarkNotices` | an empty log beside a mark is of unknown age | It is now a wipe | read: yes, and stricter |
-| `pyzor.TestAnswers`, `dnslist.TestAMissWhoseSightingFindsNoRoomIsRefused` | a hit is given though its sighting finds no room | That is U33, so it is refused. `TestARepeatOfWhatIsOnDiskNeedsNoRoomInItsEpoch` keeps a running campaign scored in a flood | not yet |
-| `judge`: `TestAskingForMoreNeverClearsLess`, `TestSightingsAndReportsOfSpamShareNoKey`; a case of `clearing.TestRevising` | as named | The key for a wide clearing is gone, and a request of one key stands for it. A bare message's report has seven keys | not yet |
+| `pyzor.TestAnswers`, `dnslist.TestAMissWhoseSightingFindsNoRoomIsRefused` | a hit is given though its sighting finds no room | That is U33, so it is refused. `TestARepeatOfWhatIsOnDiskNeedsNoRoomInItsEpoch` keeps a running campaign scored in a flood | read: the old case demanded the loss. **Weaker** for availability: in a flood, a campaign's first copy of an epoch at a relay gets no hit |
+| `judge`: `TestAskingForMoreNeverClearsLess`, `TestSightingsAndReportsOfSpamShareNoKey`; a case of `clearing.TestRevising` | as named | The key for a wide clearing is gone, and a request of one key stands for it. A bare message's report has seven keys | read: yes. The fakes now answer `ClearedBy`; `TestAClearingCoversWhatEnoughOfItsAskersMeant` has the rule itself |
+| about 50 ambushes, and tests of `core/feed`, `core/peer` and `follower` | that a jury lists in time, or nothing is listed; or a listing as the set-up of a fault | [The lease](the-lease.md) shows a listing later. They now look at what is certified (`List.Certified`), with the same limits and timing | read: yes; `certifiedAt` wants the peer current, as a verdict did. They no longer time what a client sees, which is left to `lease_test.go` and promise 1's checkers. Those that were missed have a row below |
+| `TestAWipedPeerThatLiarsVouchForDeniesNoListedItem`, `TestExpelledMembersClaimsListNothing`, `TestADisputeThatIsNeverSettledStopsNoListing`, `TestPeersWithOldDisksDenyNothingThatAnAbsentStrangerHas`, `outside.goesOnWithout`, the lookups of both growth tests and of `TestRosterChangesUnderLoad`, and the times in `sim.surge` | `popular` by some time | They allow for the lease | read: yes; the old times cannot be met, and each adds one lease and stays within promise 1. In the growth tests a recount gains that time too, which is **easier** |
+| the end of `TestSevenOperatorsWhoTrustNobody` | a few claims hide no past listing | It passed on a count of 4 that the window raised to 9 within a second, and now asks for 9. `api.TestAFewClaimsDoNotHideThatAnItemWasPopular` has the former case, but not its header and ports | read: it was weaker. `mail.TestAFewClaimsHideNoPastListingFromTheHeaderOrThePorts` now has the old case on real processes, with `check`, the header and both ports, and passes |
+| `TestAFullNodeOfTheLargestNetworkMeetsItsMemoryTarget`; `TestANetworkHasAllThatItSaved` | as named | The first now sends heads too. In the second, the wiped peer is given time to show the listings | read: yes. The budget is the same, and no peer that kept its disk gets more time |
+| the checker's `hasJustLeft` and `stillHeld` | a listing lasts an epoch | A leaver may be stale as soon as its own clock drops it, though its epoch has not moved (roster seed 1). For the other, see U37 | read: each is weaker only within the 2 s that a sound clock is allowed. `stillHeld` goes by the epoch of the answer, so it also allows them to a cut-off peer whose clock is right |
+| `registry.TestASplitInHalvesDoesNotHandTheRosterToTheLiars` (R16) | as named | Its mark is off. It took all the silent for the ballot, and now takes `Absent`, as the service does, over three versions. It wants exactly 200 left | read: yes; the old limit was 200 or more. Liars are then half, which has a marked test |
+| `loseHalf`, in `growth.TestNetworkOutlivesItsFounders` | a network recovers from an exodus of half | It demanded that half be dropped with no operator, which is R16. The operators now give their word, and no limit has changed. `TestAnExodusOfHalfEndsWithNoOperator` has the recovery without it, and allows the four epochs more of A60 | read: **weaker, by design.** With no operator, recovery takes four epochs more, and is tested among six members with no mail flowing |
+| the case `expired` of `verify.TestClearings` (F3) | an expired clearing still verifies | Its file said that a clearing held for a day, though a newcomer had ended it after five epochs, and the next case refuses that file. It must now be refused later too. `TestAClearingThatRanItsTimeStaysValid` has what it guarded | read: yes; the old case demanded F3 |
+| `pleas.TestOthersPleasCountUntilTheyHaveNoVoiceAndAreKeptForTheirReturn` (B3) | a leaver's plea no longer counts | It wanted the plea out of the book, where it now stays to be passed on. The plea now has a request, which must count before the leave and not after | read: yes, and stricter |
+| `clearing.TestSnapshotsDoNotVouchForEachOthersClearings` (P66) | as named | Its mark is off. Its members start as rebooted, which is what a real node finds. What is left has a marked test | read: it did not pass before. The scene is easier: no test now restores a machine's memory too, which no node can notice |
+| `halfAway`, for `service.TestNobodyIsAbsentWhileTheDoorClosesConnections` and `TestAStrangerCannotPutOffTheRecoveryFromAnExodus` | as named | They demanded that three of six be dropped with no operator, which is R16. The operator now gives that word before each ballot, in the flood too. The assertions are the same | read: yes. Without that word the limit on drops could hide a member that was wrongly absent |
+| `ambush.TestAHeadThatIsDatedAheadMustCoverMore` | as named | Its timely head left out an update that an honest head had named, which [no witness allows any more](bugs/liars-gave-heads-that-left-a-listing-out.md). Honest proposals are now dropped. Its times and assertions are the same | read: yes; the timely head must still get votes, so it is the date that refuses the other |
+| `ambush`: the four tests of floods in `window_test.go`, five of lapsed items in `debts_test.go`, `TestAPeerThatKnowsItsClockIsSlowDeniesNothingThatItRefused`, the set-ups of `TestOldDisksTakeNoWordFromBeforeAPowerCut` and `TestSlowLiarsInACutDoNotDelayCatchingUp`; promise 2 in a slice; `e2e.TestASlowCampaignIsListed` | that nothing is listed, or nothing listed is denied | They had not changed, but the lease had blinded them for 8 s, which was most of the slow clock's scene. The power cut came after a wait that ran out. They now look at held entries too; the last watches for a lease | changed by the reader of the lease's tests. They were **weaker,** and all pass |
+| `ambush`: the four tests that call `deniesWhatIsListed`, and `TestAPeerDeniesNothingThatIsListedEarlyInACut` | no side of a cut denies what the other lists | They excused half an epoch of denials, and now excuse none. The last could have passed with nothing shown | the same; stricter, and all pass |
+| the promise check's `current`, and the planted lie for `available` | nodes are seldom stale | An answer that said `stale` passed for current if it doubted only new listings, and the lie had been changed to suit | read: it was **weaker,** and needless once a held listing made no batch stale. Both are as they were |
+| the promise check's `doubts` and `headed`; its `agrees`, `woken` and `stale`; the outside check's `undenied` | an answer owns up to its doubts; a denial rests on a head | The first allows a doubt of an item that is shown within 10 s, and the second a closing head of a change's first 4 s. The rest have lost their excuses, or are new | read: the first two allow just what the manual now does, but that `doubts` cannot tell a held item near the end of a run or an outage. The rest are stricter |
+| the simulator's invariant of heads; the liar that deflates; two planted bugs in `core/list` | as named | They know held entries | read: yes. The liar strikes as early as before |
+| `ambush.TestAClaimTakenUnderASlowClockOnAnEmptyDiskOutlivesCrashes` (K3), `TestAClaimTakenBeforeAMachineIsPausedCountsInNoLaterEpoch` (K40) | as named | Their marks are off. A peer that restarts without a reboot is now given its machine's uptime, as a real one is | read: they did not pass before. K40's scene without that is the marked one |
+| `scan.TestMailThatGotNoAnswerOutlastsARestartOfTheMilter` (C6) | as named | Its mark is off. It has a folder, as a milter has by default; the first milter crashes, and the mail must come exactly once | read: yes, and stricter |
+| the marked tests of F24, F27, X7, M120, M160, B3, H16, O2, Q4 and V6 | as named | What is fixed has lost its mark, and what is left has a marked test | read: yes; every old case is in one or the other |
+| `mail.TestMailFromOneEximToAnotherIsJudgedOnce` | as named | The backup has a host name of its own. With one name the two pass for one server, which since F70 lends one recipient's verdict to no other | read: yes for real hosts; the old set-up could not be told from that forgery |
 | every other test that has changed since 32c8f12 | as named | They gain cases, or follow new names and signatures | read: yes. None that passed has been marked as a known bug, and no mark has been widened |
-| about 50 ambushes, and tests of `core/feed`, `core/peer` and `follower` | that a jury lists in time, or nothing is listed; or a listing as the set-up of a fault | [The lease](the-lease.md) shows a listing later. They now look at what is certified (`List.Certified`), with the same limits and timing | |
-| `TestAWipedPeerThatLiarsVouchForDeniesNoListedItem`, `TestExpelledMembersClaimsListNothing`, `TestADisputeThatIsNeverSettledStopsNoListing`, `TestPeersWithOldDisksDenyNothingThatAnAbsentStrangerHas`, `outside.goesOnWithout`, the lookups of both growth tests and of `TestRosterChangesUnderLoad`, and the times in `sim.surge` | `popular` by some time | They allow for the lease | |
-| the end of `TestSevenOperatorsWhoTrustNobody` | a few claims hide no past listing | It passed on a count of 4 that the window raised to 9 within a second, and now asks for 9. `api.TestAFewClaimsDoNotHideThatAnItemWasPopular` has the former case, but not its header and ports | |
-| `TestAFullNodeOfTheLargestNetworkMeetsItsMemoryTarget`; `TestANetworkHasAllThatItSaved` | as named | The first now sends heads too. In the second, the wiped peer is given time to show the listings | |
-| the checker's `hasJustLeft` and `stillHeld` | a listing lasts an epoch | A leaver may be stale as soon as its own clock drops it, though its epoch has not moved (roster seed 1). For the other, see U37 | |
-| `registry.TestASplitInHalvesDoesNotHandTheRosterToTheLiars` (R16) | as named | Its mark is off. It took all the silent for the ballot, and now takes `Absent`, as the service does, over three versions. It wants exactly 200 left | not yet read |
-| `loseHalf`, in `growth.TestNetworkOutlivesItsFounders` | a network recovers from an exodus of half | It demanded that half be dropped with no operator, which is R16. The operators now give their word, and no limit has changed. `TestAnExodusOfHalfEndsWithNoOperator` has the recovery without it, and allows the four epochs more of A60 | not yet read |
-| the case `expired` of `verify.TestClearings` (F3) | an expired clearing still verifies | Its file said that a clearing held for a day, though a newcomer had ended it after five epochs, and the next case refuses that file. It must now be refused later too. `TestAClearingThatRanItsTimeStaysValid` has what it guarded | not yet read |
-| `pleas.TestOthersPleasCountUntilTheyHaveNoVoiceAndAreKeptForTheirReturn` (B3) | a leaver's plea no longer counts | It wanted the plea out of the book, where it now stays to be passed on. The plea now has a request, which must count before the leave and not after | not yet read |
-| `clearing.TestSnapshotsDoNotVouchForEachOthersClearings` (P66) | as named | Its mark is off. Its members start as rebooted, which is what a real node finds. What is left has a marked test | not yet read |
-| `halfAway`, for `service.TestNobodyIsAbsentWhileTheDoorClosesConnections` and `TestAStrangerCannotPutOffTheRecoveryFromAnExodus` | as named | They demanded that three of six be dropped with no operator, which is R16. The operator now gives that word before each ballot, in the flood too. The assertions are the same | not yet read |
-| `ambush.TestAHeadThatIsDatedAheadMustCoverMore` | as named | Its timely head left out an update that an honest head had named, which [no witness allows any more](bugs/liars-gave-heads-that-left-a-listing-out.md). Honest proposals are now dropped. Its times and assertions are the same | |
