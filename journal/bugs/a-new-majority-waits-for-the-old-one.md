@@ -2,12 +2,12 @@
 
 **Found by** a model that attacked the lease on real processes, and had not written it.
 
-**How it showed.** Three members grew to nine, and two of the three crashed just before. The seven showed nothing new for 15 epochs (Y63). In a split of that shape the old side denied what the new side's memory had, and from the sixteenth epoch what it listed (Y65, which is T27).
+**How it showed.** Three members grew to nine, and two of the three crashed just before. The seven showed nothing new for 15 epochs (Y63). In a split of that shape the old side denied what the new side's memory had, what further copies kept listed there, and from the sixteenth epoch what it listed (Y65, which is T27).
 
 **Cause.** The two runs look the same to the new side. [The lease](../the-lease.md) has it wait, for as long as a closing head is needed.
 
-**Fix.** None. A longer wait narrows T27 and widens Y63, and a shorter one does the opposite.
+**Fix.** None. A longer wait narrows T27 and widens Y63, and a shorter one does the opposite. To hold back the memory, and entries that only prolong a listing, has not been tried.
 
-**Tests.** Expected to fail: `TestANewMajorityFlagsThoughMostOldMembersAreDown` and `TestASplitOverAVersionThatLastsSixteenEpochsBringsNoDenial`.
+**Tests.** Expected to fail: `TestANewMajorityFlagsThoughMostOldMembersAreDown`, `TestASplitOverAVersionProlongsNoListingThatTheOldSideDenies` and `TestASplitOverAVersionThatLastsSixteenEpochsBringsNoDenial`.
 
 **Cost.** Y63 is a cost of the lease.

@@ -1,6 +1,6 @@
-# Jurors of a small jury panicked (J43)
+# Jurors of a small jury panicked (J43 = F60)
 
-**Found by** a model that tested upgrades and cuts on real processes, and had not written the code.
+**Found by** a model that tested upgrades and cuts on real processes, and by one that tested the connectors. Neither had written the code.
 
 **How it showed.** Of seven members that were upgraded in turn, or cut off and healed in turn, one to five stopped ticking.
 

@@ -8,6 +8,6 @@ Beyond 35,000 peers, one popular item in 100,000 has too few holders in its samp
 **What changed.** With the default sample, and wherever all holders report, the checker demands the 25% as well. The soak's samples of two to eleven reports are still judged by their tickets alone.
 
 **Why no fix is possible.** Two items, one with twice the holders of the other, can have the same 384 lowest tickets. Their proofs are then the same, and no count is within 25% of both.
-Only a proof with three quarters of all the holders would do, which at 400,000 peers can be 20 MB for one item. A larger `sample` makes it rarer.
+Only a proof with three quarters of all the holders would do, which at 400,000 peers can be 20 MB for one item. A larger `sample` makes it rarer, and has not been tried as the default.
 
 **Found by** a review of the checker's excuses.

@@ -92,6 +92,19 @@ func TestOrdinarySpamIsNotSpared(t *testing.T) {
 	}
 }
 
+func TestAShortSpamThatPosesAsANoticeCanBeMarked(t *testing.T) {
+	if knownbug.Open(t, "F77", `with a cue it cannot be marked`) {
+		return
+	}
+	const spam = "Subject: Winner\r\n\r\nEvery watch in our warehouse is yours for a tenth of its price, with free delivery until Friday."
+	if !canBeMarked(spam) {
+		t.Fatal("setting up: it is spared anyway")
+	}
+	if !canBeMarked(spam + " Your prize is ready.") {
+		t.Error("with a cue it cannot be marked")
+	}
+}
+
 const motto = "\r\n\r\nOur school is proud of its pupils, and has served this town for a century.\r\n"
 
 func TestALinkBetweenAnyBannerAndAFooterIsSpared(t *testing.T) {
