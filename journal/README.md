@@ -189,6 +189,17 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 
 | | Open |
 |---|---|
+| K3, K40 | [A claim was confirmed before it had a date](bugs/a-claim-was-confirmed-without-a-date.md) |
+| Y40 | [Copies that met within the window are not listed if a cut outlasts the first](bugs/a-cut-outlasts-the-first-copies.md) |
+| U130, part of U13 | [A Pyzor digest gives a short code away](bugs/a-digest-gives-a-short-code-away.md) |
+| F49 | [A fingerprint clears no Pyzor digest](bugs/a-fingerprint-clears-no-digest.md) |
+| Y41 | [A further stamped copy does not list an item again](bugs/a-further-copy-lists-nothing.md) |
+| J63 | [A late version voids certificates of heads and clearings](bugs/a-late-version-voids-heads-and-clearings.md) |
+| H16 | [A new roster version hid the loss of reports](bugs/a-new-version-hid-a-loss.md) |
+| F57 | [Exim's cutthrough passes a forged header](bugs/exims-cutthrough-passes-a-forged-header.md) |
+| U7, U14, U15, U16, U32 | [Floods that were known only by reading, or from early protocols](bugs/floods-that-were-only-read.md) |
+| F24 | [Requeued mail lost its mark](bugs/requeued-mail-lost-its-mark.md) |
+| F77 | [A short spam that poses as a notice is not marked](bugs/short-spam-poses-as-a-notice.md) |
 | W3 | [A backup from before the first run was trusted](bugs/a-backup-from-before-the-first-run-was-trusted.md) |
 | O2, O12 | [An authority that was cut off reseeded, and dropped a running member](bugs/a-cut-off-authority-acted-alone.md) |
 | Q4 | [A jury that stalled below the bar never showed](bugs/a-jury-that-stalled-below-the-bar-never-showed.md) |
@@ -261,6 +272,34 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 
 | | Fixed |
 |---|---|
+| Y60 | [A certificate was denied while a later entry was held](bugs/a-certificate-was-denied-while-a-later-entry-was-held.md) |
+| F41, F43, F72 | [A clearing's width was counted apart from its askers](bugs/a-clearings-width-was-counted-apart.md) |
+| Y43 | [A clock that was set late lost claims](bugs/a-clock-that-was-set-late-lost-claims.md) |
+| F45 | [A copy from an outage was cleared narrowly](bugs/a-copy-from-an-outage-was-cleared-narrowly.md) |
+| F76 | [A copy with another number or `Reply-To` shared the key that refuses mail](bugs/a-copy-with-another-number-shared-the-whole.md) |
+| L130 a1 and c | [A count's wait began only when its reports came](bugs/a-counts-wait-began-when-its-reports-came.md) |
+| | [A new majority waits for the old one (Y63, Y65): open](bugs/a-new-majority-waits-for-the-old-one.md) |
+| Y62, Y64 | [A node that caught up skipped the lease](bugs/a-node-that-caught-up-skipped-the-lease.md) |
+| J43, in part | [A panic left a node hanging](bugs/a-panic-left-a-node-hanging.md) |
+| F40, F44, F46, F47, F70, F73 | [A `Received` line borrowed a header, or skipped the scan](bugs/a-received-line-borrowed-a-header.md) |
+| Y42 | [A restart forgot that a receipt had come in a cut](bugs/a-restart-forgot-that-a-receipt-came-in-a-cut.md) |
+| J41 | [A second start hid a wipe](bugs/a-restart-hid-a-wipe.md) |
+| Y61 | [A restart put held listings in the memory](bugs/a-restart-put-held-listings-in-the-memory.md) |
+| J40 | [Taking back forged listings forgot true ones](bugs/a-retraction-forgot-true-listings.md) |
+| Y44 | [A relay that had returned was in the tally, but its saved claims listed nothing](bugs/a-returned-relays-claims-listed-nothing.md) |
+| J45, J46 | [A vote changed more than it said](bugs/a-vote-changed-more-than-it-said.md) |
+| F55 | [An API on one address locked its operator out](bugs/an-api-on-one-address-locked-its-operator-out.md) |
+| | [An overload stopped all flagging](bugs/an-overload-stopped-all-flagging.md) |
+| | [Full machines forgot reports before the rest had come (P12, L130 e, U3): narrowed](bugs/full-machines-forgot-reports-before-the-rest-came.md) |
+| J43 = F60 | [Jurors of a small jury panicked](bugs/jurors-of-a-small-jury-panicked.md) |
+| | [Liars gave a node heads that left a listing out (U7): narrowed](bugs/liars-gave-heads-that-left-a-listing-out.md) |
+| | [Old keys keep some power (U12): open](bugs/old-keys-keep-some-power.md) |
+| F54, F56, F71 | [Users' own mail, and rescued mail, was reported as spam](bugs/own-and-rescued-mail-was-reported.md) |
+| F59 | [Rspamd waited for its reports, and lost them in a restart](bugs/rspamd-waited-for-its-reports.md) |
+| | [Slow reboots leave tallies stale while a member is away (J44): open](bugs/slow-reboots-leave-tallies-stale.md) |
+| | [Small faults of the roster's commands](bugs/small-faults-of-the-roster-commands.md) |
+| | [After an exodus, the rest were slow to be ready](bugs/survivors-were-slow-to-be-ready.md) |
+| F52, F53 | [`watch` misjudged which copies were exempt](bugs/watch-misjudged-exempt-copies.md) |
 | U6 | [A clearing ended when an authority was replaced, or all disks were lost](bugs/a-clearing-ended-with-an-authority-or-the-disks.md) |
 | W8 | [A count that was completed in a split needed its last holder](bugs/a-count-completed-in-a-split-needed-its-holder.md) |
 | Y5 | [A count stopped at the roster's size](bugs/a-count-stopped-at-the-rosters-size.md) |
