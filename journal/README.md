@@ -189,6 +189,8 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 
 | | Open |
 |---|---|
+| Y69 | [A roster version hides a loss that nobody has yet seen](bugs/a-version-hides-a-loss-that-nobody-has-seen.md) |
+| Y68 | [Members that lost their rings vouch for others' denials](bugs/members-without-rings-vouch-for-others.md) |
 | K3, K40 | [A claim was confirmed before it had a date](bugs/a-claim-was-confirmed-without-a-date.md) |
 | Y40 | [Copies that met within the window are not listed if a cut outlasts the first](bugs/a-cut-outlasts-the-first-copies.md) |
 | U130, part of U13 | [A Pyzor digest gives a short code away](bugs/a-digest-gives-a-short-code-away.md) |
@@ -272,6 +274,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 
 | | Fixed |
 |---|---|
+| Y66 | [An entry that was never shown paid its debt](bugs/a-held-entry-paid-a-debt.md) |
 | Y60 | [A certificate was denied while a later entry was held](bugs/a-certificate-was-denied-while-a-later-entry-was-held.md) |
 | F41, F43, F72 | [A clearing's width was counted apart from its askers](bugs/a-clearings-width-was-counted-apart.md) |
 | Y43 | [A clock that was set late lost claims](bugs/a-clock-that-was-set-late-lost-claims.md) |

@@ -121,7 +121,7 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `mail.TestAContentFilterLeavesTheFirstHeader`, `scan.TestSlownessIsBounded` | as named | The way back that has no milters takes the guide's new option. The second waits, after its checks, for its kept message to expire | read: the second, yes. The first is weaker: nothing now tries a way back with `no_milters` alone |
 | `e2e/mail` | the mail programs | They have the trust and the window of `init`. Those that need a listing to lapse still have no window, and two of them now run with both. The corpus keeps its liars' power | read: yes, and nearer to real use |
 | the end of `upgrade.TestARunningNetworkIsUpgradedNodeByNode`, from 958722a | votes from before the upgrade are carried in version 2 | That version now ends the unsafe trust, which the test also demands. The votes must be carried in version 3 | read: yes, and it adds 32c8f12 and the way back |
-| the simulator's price of a refused observation, and so every run in which a full node refuses mail | the promises under and after an overload | The lab's relay is again that of 32c8f12: [a gentler one](one-queue-for-confirmed-mail.md) had hidden L132. `TestSlowCoresRecoverThoughTheirRelaysSendAllAgain` is gone, as `TestSlowCoresGoOnListingAtFiveTimesTheirCapacity` plays a harder relay and asks for more. A full node only decodes what it refuses, which takes 3 µs and is priced at 5. It was priced at the 55 µs of one that is taken, or at nothing if it was refused unread. **With 55 µs for each first refusal, that test fails** (1,084 listings of 1,228) | @PRICE@ |
+| the simulator's price of a refused observation, and so every run in which a full node refuses mail | the promises under and after an overload | The lab's relay is again that of 32c8f12: [a gentler one](one-queue-for-confirmed-mail.md) had hidden L132. `TestSlowCoresRecoverThoughTheirRelaysSendAllAgain` is gone, as `TestSlowCoresGoOnListingAtFiveTimesTheirCapacity` plays a harder relay and asks for more. A full node only decodes what it refuses, which takes 3 µs and is priced at 5. It was priced at the 55 µs of one that is taken, or at nothing if it was refused unread. **With 55 µs for each first refusal, that test fails** (1,084 listings of 1,228) | read: the relay is that of 32c8f12, byte for byte, and the limit is the old one. The model is **easier,** was changed after a failure, and decides the test: at 10 µs it fails, with 1,081. But the price is fair. Over loopback we measured 4.9 µs of CPU, with the client's and without the lookup of the item |
 | the slowest listing after a `sim.surge` | an epoch after the relief, 95% of the peers list an item within 3 s, or 7 s on thin lines | The same limits hold for its certificate to reach them, which the simulator now shows the test. It no longer includes a sync and the lab's poll. Taking 7 s off the time to show it gave 7.3 and 7.6 s, as the lease takes 7.5 s or more | read: yes for the jury, and a campaign that is never certified now fails it. It is easier by that sync and poll, and only promise 1 bounds the lease that follows |
 | `sim.TestABurstOfCampaignsIsOutlived` | 167 listings a second in the ten seconds of a burst | The ten seconds begin one lease later, as nothing is shown sooner. In the first ten it had 154 to 256 | read: yes. It moves by 7 s, which is less than a listing is held |
 | `ambush.TestClaimsThatHaveExpiredUnsignedAreDroppedAndCountInNoLaterEpoch` | unsigned claims are dropped after eight epochs, and never misdated | `…AreKeptAnd…`. Dropping them is the loss W2. It now wants every one kept; the rest is the same | read: yes |

@@ -9,6 +9,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
@@ -130,6 +131,21 @@ func TestLiarsWhoSayThatAllIsLostStopNoTally(t *testing.T) {
 	if w.signers(1) != len(w.keepers(0)) {
 		t.Errorf("only %d sign", w.signers(1))
 	}
+}
+
+func TestAVersionHidesNoLossOfKeepersThatAreOnlyJustBack(t *testing.T) {
+	if knownbug.Open(t, "Y69", `would sign a count of 0`) {
+		return
+	}
+	w := townWithAReport(t, 72)
+	for choice := range rules.Keepers {
+		for _, id := range w.keepers(choice) {
+			w.wipe(int(id))
+		}
+	}
+	w.change()
+	w.passEpochs(2)
+	w.signers(1)
 }
 
 func TestAHomeAndItsTwinMayLoseTheirDisksInTurn(t *testing.T) {

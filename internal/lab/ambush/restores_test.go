@@ -87,3 +87,26 @@ func wipeEveryMember(t *testing.T, first func(*world)) {
 	w.ask(0, item, w.epoch())
 	w.wantNoLowCount(0, nil, all...)
 }
+
+// One of five is stopped. The rest list an item, crash, and lose the rings that had it.
+func TestMembersThatLostTheirRingsVouchForNobodyWhoWasAway(t *testing.T) {
+	if knownbug.Open(t, "Y68", `the one that was away denies it`) {
+		return
+	}
+	const away = 4
+	w := newTown(t, 5, time.Minute)
+	item, rest := w.claimAt(0), span(0, away)
+	w.kill(away)
+	backups := w.backUp(rest)
+	w.deliver(item, rest...)
+	w.await("the listing", 20*time.Second, func() bool { return w.flagged(item, rest...) })
+	w.kill(rest...)
+	for id, log := range backups {
+		w.peers[id].log, w.peers[id].restored, w.peers[id].lostRing = log, true, true
+	}
+	w.restart(w.Roster.IDs()...)
+	w.denyNothing(20*time.Second, item, rest)
+	if w.verdicts(item, away)["not_popular"] > 0 {
+		t.Error("the one that was away denies it")
+	}
+}

@@ -65,6 +65,7 @@ type node struct {
 	restored       bool // its mark shows that its log is an old copy
 	rebooted       bool // its memo is gone
 	markShowsWipe  bool
+	lostRing       bool
 
 	started   time.Duration
 	ahead     time.Duration // how far its wall clock is from the truth
@@ -117,7 +118,7 @@ func (w *world) launch(p *node) {
 		Genesis: w.Genesis, Network: sig.NewNetworkWith(w.Genesis.ID(), &p.signatures), Layout: w.layoutOf,
 		Rosters: p.rosters, Past: p.past, Keys: []*sig.PrivateKey{p.key}, Log: p.log,
 		Restored: p.restored, Rebooted: p.rebooted, Wiped: p.markShowsWipe, TrustDisk: w.trustDisks, Intact: !p.restored && !p.booted,
-		FirstStart: p.starts == 1 && !p.booted, Seed: [32]byte{byte(p.id), p.starts, p.backup},
+		FirstStart: p.starts == 1 && !p.booted, Truncated: p.lostRing, Seed: [32]byte{byte(p.id), p.starts, p.backup},
 	}
 	if !p.rebooted && !p.booted {
 		cfg.Boot = clock.Boot{ID: "first", Uptime: time.Hour + w.elapsed}
