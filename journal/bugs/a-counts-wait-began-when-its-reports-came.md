@@ -11,3 +11,5 @@
 **Tests.** `TestTheDeadlineOfACountRunsWhileItsReportsAreOnTheirWay` (`internal/lab/ambush`).
 
 **Cost.** Full machines are stale some seconds sooner. Liars who backdate their claims can gain those 8 s too.
+
+**Not all gone.** Six runs of the overload check then gave no wrong answer. But a burst in batches of 1,000 gave 43 low counts of 211, 4 of 185, and none of 262, in three runs. That is not traced.

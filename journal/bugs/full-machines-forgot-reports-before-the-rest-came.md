@@ -13,3 +13,5 @@
 **Tests.** `TestFullMachinesKeepReportsForThoseThatComeVeryLate` (`internal/lab/ambush`). `TestAReportThatIsEightEpochsLateMeetsThoseThatWereInTime` is expected to fail.
 
 **Cost.** That memory, and as many more files of the log.
+
+**L130 e still shows.** Among 36 nodes on one core, with two outages, 30 items were never listed. The eight that we saw shared one restarted holder. It is not traced.
