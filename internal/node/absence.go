@@ -13,7 +13,7 @@ import (
 // The driver's lock guards it.
 type absence struct {
 	self roster.ID
-	// returned is signalled when the machine is current again. The silent neighbours must then be asked for rosters.
+	// returned is signalled when the machine is in touch again. The silent neighbours must then be asked for rosters.
 	returned chan struct{}
 	// unasked is set from when most neighbours fall silent until that signal, and asking counts the signals yet to be seen to.
 	unasked bool
@@ -29,7 +29,7 @@ type absence struct {
 func (a *absence) doubts(m peer.Machine, shown peer.Standing, now clock.Time, epoch uint64) bool {
 	standing := m.Standing()
 	a.unasked = a.unasked || now.Mono > shown.HeardUntil
-	if a.unasked && standing.Stale(now) == "" {
+	if a.unasked && !standing.OutOfTouch(now) {
 		select {
 		case a.returned <- struct{}{}:
 			a.asking++

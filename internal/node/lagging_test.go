@@ -29,3 +29,15 @@ func TestClearingsAreKeptUpWhileCountingIsBehind(t *testing.T) {
 		t.Errorf("it is out of touch: %s", m.Standing().Withheld)
 	}
 }
+
+// Nor does one that may have missed a roster.
+func TestAMemberThatWasAwayAsksForRostersThoughCountingIsBehind(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		a := &absence{returned: make(chan struct{}, 1)}
+		r.tick(func() { r.driver.absence = a })
+		r.tick(func() { r.standing = r.current(); r.standing.Behind = true })
+		if len(a.returned) != 1 {
+			t.Error("it does not ask")
+		}
+	})
+}

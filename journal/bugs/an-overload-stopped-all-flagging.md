@@ -1,4 +1,4 @@
-# An overload stopped all flagging
+# An overload stopped all flagging (Y67)
 
 **Found by** the developer of [the rule for late counts](nodes-were-current-while-counting-was-behind.md), as its cost.
 
@@ -9,6 +9,8 @@
 **Fix.** Such a node still says `stale`, and adds `remembered` for an item that is or was popular. That has no count, scores 2 and refuses no mail, and every connector knows it already.
 We did not give `popular` with `"stale": true`. A listed item must have a `count`, and a client that reads only the status would take that for sure.
 
-**Tests.** `TestWhatWasPopularIsStillFlaggedWhileCountingIsBehind` (internal/node/api), `TestClearingsAreKeptUpWhileCountingIsBehind` (internal/node).
+**Attacked.** A model that tested this on real processes, and had not written it, found that members still flagged nothing after a general cut (Y67). They asked for missed rosters only once they were no longer stale. They now ask as soon as they are in touch.
+
+**Tests.** `TestWhatWasPopularIsStillFlaggedWhileCountingIsBehind` (internal/node/api), `TestClearingsAreKeptUpWhileCountingIsBehind` and `TestAMemberThatWasAwayAsksForRostersThoughCountingIsBehind` (internal/node).
 
 **Cost.** None. Mail that is only `reported` still scores nothing meanwhile, and `watch` and `export` wait.
