@@ -24,6 +24,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 |---|---|
 | [second-protocol](second-protocol.md) | why the first was replaced, and by what |
 | [one-queue-for-confirmed-mail](one-queue-for-confirmed-mail.md) | a holder keeps mail until it is saved, and refuses what has no room |
+| [refusing-any-relay](refusing-any-relay.md) | how a full node refuses mail, in whatever order its relay sends it |
 | [late-proofs](late-proofs.md) | a committee proves what is unlisted, however late |
 | [the-lease](the-lease.md) | why a new listing waits, and for how long |
 | [what-protocol-7-costs](what-protocol-7-costs.md) | those two under `siege`, and the checks of long faults |
@@ -185,10 +186,22 @@ From `listing` on, their measurements of a network are of the first protocol, or
 
 ## Bugs
 
-One file for each. Those that are not wholly fixed have a test that is expected to fail, and are among the [known issues](../docs/known-issues.md). Most of those have been narrowed.
+One file for each. Those that are not wholly fixed are among the [known issues](../docs/known-issues.md). Most of those have been narrowed, and have a test that is expected to fail.
 
 | | Open |
 |---|---|
+| Y63, Y65 | [A new majority waits for the old one](bugs/a-new-majority-waits-for-the-old-one.md) |
+| Y62, Y64 | [A node that caught up skipped the lease](bugs/a-node-that-caught-up-skipped-the-lease.md) |
+| Y61 | [A restart put held listings in the memory](bugs/a-restart-put-held-listings-in-the-memory.md) |
+| P12, L130 e, U3 | [Full machines forgot reports before the rest had come](bugs/full-machines-forgot-reports-before-the-rest-came.md) |
+| U7 | [Liars gave a node heads that left a listing out](bugs/liars-gave-heads-that-left-a-listing-out.md) |
+| U12 | [Old keys keep some power](bugs/old-keys-keep-some-power.md) |
+| J44 | [Slow reboots leave tallies stale while a member is away](bugs/slow-reboots-leave-tallies-stale.md) |
+| Y21 | [A long cut outlasted the jurors' memory](bugs/a-long-cut-outlasted-the-jurors-memory.md) |
+| U34 | [A long fetch of past listings answers no unlisted mail](bugs/a-long-fetch-answers-no-unlisted-mail.md) |
+| U3, L130 e | [A slow start dates mail too late](bugs/a-slow-start-dates-mail-too-late.md) |
+| Y20, Y21 | [Mail from a very long cut was tallied, but listed nothing](bugs/mail-from-a-very-long-cut-listed-nothing.md) |
+| U19, U45 | [One sound witness too few leaves peers stale](bugs/one-sound-witness-too-few.md) |
 | Y69 | [A roster version hides a loss that nobody has yet seen](bugs/a-version-hides-a-loss-that-nobody-has-seen.md) |
 | Y68 | [Members that lost their rings vouch for others' denials](bugs/members-without-rings-vouch-for-others.md) |
 | K3, K40 | [A claim was confirmed before it had a date](bugs/a-claim-was-confirmed-without-a-date.md) |
@@ -202,50 +215,34 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | U7, U14, U15, U16, U32 | [Floods that were known only by reading, or from early protocols](bugs/floods-that-were-only-read.md) |
 | F24 | [Requeued mail lost its mark](bugs/requeued-mail-lost-its-mark.md) |
 | F77 | [A short spam that poses as a notice is not marked](bugs/short-spam-poses-as-a-notice.md) |
-| W3 | [A backup from before the first run was trusted](bugs/a-backup-from-before-the-first-run-was-trusted.md) |
 | O2, O12 | [An authority that was cut off reseeded, and dropped a running member](bugs/a-cut-off-authority-acted-alone.md) |
 | Q4 | [A jury that stalled below the bar never showed](bugs/a-jury-that-stalled-below-the-bar-never-showed.md) |
-| O8 | [A version that took effect in the past voided saved reports](bugs/a-late-version-voided-saved-reports.md) |
-| W4, H6 | [A longer window revived expired reports](bugs/a-longer-window-revived-reports.md) |
 | X7 | [A name above a listed one was NXDOMAIN](bugs/a-name-above-a-listed-one-is-nxdomain.md) |
 | B3 | [A member that was restored after a drop lost and revived requests](bugs/a-restored-member-revived-undone-requests.md) |
-| L133 | [A relay that returns with a backlog says that counting is behind](bugs/a-returning-relay-says-counting-is-behind.md) |
-| F4 | [A spam chose which letter its reports hit](bugs/a-spam-chose-what-its-reports-hit.md) |
 | P16 | [A tally lacked a report that only a silent fallback had](bugs/a-tally-lacked-a-silent-fallbacks-report.md) |
-| C3 | [After a pause or a cut, empty disks vouched that nothing was cleared](bugs/empty-disks-vouched-for-clearings-after-a-cut.md) |
 | F7 | [`export` kept a scheme that was voted out](bugs/export-keeps-a-scheme-that-was-voted-out.md) |
-| B5 = U1, B8 | [Going back a release lost saved reports](bugs/going-back-a-release-lost-the-ring.md) |
-| Y23 | [Lapsed items are listed again after restarts](bugs/lapsed-items-were-listed-again.md) |
 | B4, U8, P5 = H11, W1, H16, O15, B9 | [Members that had lost reports took themselves for whole](bugs/members-that-had-lost-reports-took-themselves-for-whole.md) |
 | L130 b and c, U21, U22; L131 | [Nodes were current while counting was behind](bugs/nodes-were-current-while-counting-was-behind.md) |
 | B2, O13, O10, O11 | [Old and withdrawn votes were carried, and a used invitation worked again](bugs/old-votes-were-carried.md) |
-| U33, E30 | [Pyzor checks were answered, and then lost](bugs/pyzor-checks-were-answered-and-lost.md) |
-| L132 | [Refusals kept a node full](bugs/refusals-kept-a-node-full.md) |
 | count-3, N33 | [Some sizes had worse odds than were promised](bugs/sizes-with-worse-odds-than-promised.md) |
-| C6, E13 | [The milter dropped mail that got no answer](bugs/the-milter-dropped-mail-that-got-no-answer.md) |
-| F31, F27 | [The new key of the whole, and what 32c8f12 stored and sends](bugs/the-new-whole-and-what-was-stored.md) |
-| X3, E16 | [`clear` and Rspamd made other digests than Pyzor](bugs/three-programs-made-three-digests.md) |
-| Y24 | [Two relays' arrears make every node stale while two others are down](bugs/two-relays-arrears-made-all-stale.md) |
-| C9, F3 | [`verify` passed edited clearings, and ones that never held](bugs/verify-passed-edited-clearings.md) |
-| A60 | [A long cut leaves nodes in doubt](bugs/a-long-cut-leaves-nodes-in-doubt.md) |
+| C6, E13, F50, F51 | [The milter dropped mail that got no answer](bugs/the-milter-dropped-mail-that-got-no-answer.md) |
+| F31, F27, F75 | [The new key of the whole, and what 32c8f12 stored and sends](bugs/the-new-whole-and-what-was-stored.md) |
+| C9, F3, F58 | [`verify` passed edited clearings, and ones that never held](bugs/verify-passed-edited-clearings.md) |
 | A130 | [Liars who hold a committee slow its tempo, and can keep a count low](bugs/liars-slow-a-committees-tempo.md) |
 | K7 | [Pausing half of a jury made every peer stale](bugs/half-a-jury-stopped-the-network.md) |
 | L130 | [Full machines list little](bugs/full-machines-list-little.md) |
-| L130 | [After a cut, fetching past listings filled the machines](bugs/fetching-past-listings-filled-machines.md) |
+| part of L130 | [After a cut, fetching past listings filled the machines](bugs/fetching-past-listings-filled-machines.md) |
 | M88 | [Edited spam escapes more often than our targets allow](bugs/edited-spam-escapes-more-often.md) |
 | P22 | [A slow node stayed stale under a flood](bugs/a-slow-node-stayed-stale-under-a-flood.md) |
-| T130 | [Most peers can doubt for a moment after a roster change](bugs/all-doubt-after-a-roster-change.md) |
 
 | | Once held to have no full fix; a ✗ in the known issues says which still are |
 |---|---|
 | A6 | [Peers that were cut off behind liars denied listed items](bugs/peers-behind-liars-denied-listed-items.md) |
 | A13 | [Former members could list anything for twelve epochs](bugs/former-members-listed-anything.md) |
-| A28 | [The larger side of a split denies what the smaller listed just after it](bugs/the-larger-side-denies-what-the-smaller-listed-early-in-a-split.md) |
 | A60 | [A long cut leaves nodes in doubt](bugs/a-long-cut-leaves-nodes-in-doubt.md) |
 | D3 | [A stranger's idle connections made the "disk fail" until a restart](bugs/stranger-fails-the-disk.md) |
 | D30, D36, D37 | [Dropped peers answered before they had asked for the roster, and strangers could keep it from them](bugs/dropped-peers-answered-before-they-had-asked.md) |
 | D45, D46 | [Newcomers vouched for each other's empty lists](bugs/newcomers-vouched-for-empty-lists.md) |
-| K3 | [A claim taken at a start, under a wrong clock, never counted](bugs/a-wrong-clock-misdated-claims.md) |
 | K40 | [A claim taken just after a start is dated late, if the machine is then paused](bugs/a-paused-machine-dated-an-early-claim-late.md) |
 | K4, S4, P5, N6, N8, P18 | [Members that had lost their disks, or just woken, signed counts below their receipts](bugs/members-signed-low-counts.md) |
 | K6, P12 | [A burst was accepted, and never listed](bugs/a-burst-was-accepted-and-never-listed.md) |
@@ -253,7 +250,6 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | M16 | [A Reply-To that was never signed passes as the signer's](bugs/unsigned-reply-to.md) |
 | M120 | [A wrapping with no letter in it can be marked](bugs/a-wrapping-with-no-letter-can-be-marked.md) |
 | M130, M132, M160 | [One person's unsigned mail was marked](bugs/one-persons-unsigned-mail-was-marked.md) |
-| N17 | [Remembered listings were lost in a crash](bugs/crash-forgets-listings.md) |
 | N25 | [The campaigns of relays that liars had made loud were buried, and the checker excused it](bugs/loud-holders-campaigns-were-buried.md) |
 | N33 | [Liars who hold a jury list anything](bugs/liars-who-hold-a-jury-list-anything.md) |
 | N35 | [Luck gets a sampled count wrong](bugs/luck-gets-a-sampled-count-wrong.md) |
@@ -261,7 +257,6 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | N85 | [A power cut leaves nodes in doubt for four epochs](bugs/a-power-cut-leaves-nodes-in-doubt.md) |
 | P7, P20, P21, P33, P34, P35, P41, P43 | [Nodes with old disks denied listed items](bugs/old-disks-denied-listed-items.md) |
 | P8, N20, N21 | [The default network let four liars list anything](bugs/claims-were-the-default.md); its remedy is replaced by [popular-and-reported](popular-and-reported.md) |
-| P11 | [A node denied listed items as it woke from a pause](bugs/a-node-denied-listings-as-it-woke.md) |
 | P16 | [A tally lacked a report that was saved beyond a cut](bugs/a-tally-lacked-a-report-beyond-a-cut.md) |
 | P37, P42 | [In a network of odd size, a minority and one empty disk vouched for each other](bugs/half-of-the-neighbours-were-no-majority.md) |
 | R12, N56, R110 | [An authority with an old disk forked the roster](bugs/old-disk-forked-the-roster.md) |
@@ -274,6 +269,24 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 
 | | Fixed |
 |---|---|
+| A131, H9 | [After an outage, a tally names the version before](bugs/a-tally-names-the-version-before.md) |
+| W3 | [A backup from before the first run was trusted](bugs/a-backup-from-before-the-first-run-was-trusted.md) |
+| O8 | [A version that took effect in the past voided saved reports](bugs/a-late-version-voided-saved-reports.md) |
+| W4, H6 | [A longer window revived expired reports](bugs/a-longer-window-revived-reports.md) |
+| L133 | [A relay that returned with a backlog was stale, and its items were listed twice](bugs/a-returning-relay-says-counting-is-behind.md) |
+| F4 | [A spam chose which letter its reports hit](bugs/a-spam-chose-what-its-reports-hit.md) |
+| C3 | [After a pause or a cut, empty disks vouched that nothing was cleared](bugs/empty-disks-vouched-for-clearings-after-a-cut.md) |
+| B5 = U1, B8 | [Going back a release lost saved reports](bugs/going-back-a-release-lost-the-ring.md) |
+| Y23 | [Lapsed items were listed again after restarts](bugs/lapsed-items-were-listed-again.md) |
+| U33, E30, F48 | [Pyzor checks were answered, and then lost](bugs/pyzor-checks-were-answered-and-lost.md) |
+| L132 | [Refusals kept a node full, and new mail out](bugs/refusals-kept-a-node-full.md) |
+| X3, E16 | [`clear` and Rspamd made other digests than Pyzor](bugs/three-programs-made-three-digests.md) |
+| Y24 | [Two relays' arrears made every node stale while two others were down](bugs/two-relays-arrears-made-all-stale.md) |
+| T130, U26 | [Most peers doubted for a moment after a roster change](bugs/all-doubt-after-a-roster-change.md) |
+| A28 | [The larger side of a split denies what the smaller listed just after it](bugs/the-larger-side-denies-what-the-smaller-listed-early-in-a-split.md) |
+| K3 | [A claim taken at a start, under a wrong clock, never counted](bugs/a-wrong-clock-misdated-claims.md) |
+| N17 | [Remembered listings were lost in a crash](bugs/crash-forgets-listings.md) |
+| P11 | [A node denied listed items as it woke from a pause](bugs/a-node-denied-listings-as-it-woke.md) |
 | Y66 | [An entry that was never shown paid its debt](bugs/a-held-entry-paid-a-debt.md) |
 | Y60 | [A certificate was denied while a later entry was held](bugs/a-certificate-was-denied-while-a-later-entry-was-held.md) |
 | F41, F43, F72 | [A clearing's width was counted apart from its askers](bugs/a-clearings-width-was-counted-apart.md) |
@@ -281,25 +294,18 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | F45 | [A copy from an outage was cleared narrowly](bugs/a-copy-from-an-outage-was-cleared-narrowly.md) |
 | F76 | [A copy with another number or `Reply-To` shared the key that refuses mail](bugs/a-copy-with-another-number-shared-the-whole.md) |
 | L130 a1 and c | [A count's wait began only when its reports came](bugs/a-counts-wait-began-when-its-reports-came.md) |
-| | [A new majority waits for the old one (Y63, Y65): open](bugs/a-new-majority-waits-for-the-old-one.md) |
-| Y62, Y64 | [A node that caught up skipped the lease](bugs/a-node-that-caught-up-skipped-the-lease.md) |
 | J43, in part | [A panic left a node hanging](bugs/a-panic-left-a-node-hanging.md) |
 | F40, F44, F46, F47, F70, F73 | [A `Received` line borrowed a header, or skipped the scan](bugs/a-received-line-borrowed-a-header.md) |
 | Y42 | [A restart forgot that a receipt had come in a cut](bugs/a-restart-forgot-that-a-receipt-came-in-a-cut.md) |
 | J41 | [A second start hid a wipe](bugs/a-restart-hid-a-wipe.md) |
-| Y61 | [A restart put held listings in the memory](bugs/a-restart-put-held-listings-in-the-memory.md) |
 | J40 | [Taking back forged listings forgot true ones](bugs/a-retraction-forgot-true-listings.md) |
 | Y44 | [A relay that had returned was in the tally, but its saved claims listed nothing](bugs/a-returned-relays-claims-listed-nothing.md) |
 | J45, J46 | [A vote changed more than it said](bugs/a-vote-changed-more-than-it-said.md) |
 | F55 | [An API on one address locked its operator out](bugs/an-api-on-one-address-locked-its-operator-out.md) |
 | | [An overload stopped all flagging](bugs/an-overload-stopped-all-flagging.md) |
-| | [Full machines forgot reports before the rest had come (P12, L130 e, U3): narrowed](bugs/full-machines-forgot-reports-before-the-rest-came.md) |
 | J43 = F60 | [Jurors of a small jury panicked](bugs/jurors-of-a-small-jury-panicked.md) |
-| | [Liars gave a node heads that left a listing out (U7): narrowed](bugs/liars-gave-heads-that-left-a-listing-out.md) |
-| | [Old keys keep some power (U12): open](bugs/old-keys-keep-some-power.md) |
 | F54, F56, F71 | [Users' own mail, and rescued mail, was reported as spam](bugs/own-and-rescued-mail-was-reported.md) |
 | F59 | [Rspamd waited for its reports, and lost them in a restart](bugs/rspamd-waited-for-its-reports.md) |
-| | [Slow reboots leave tallies stale while a member is away (J44): open](bugs/slow-reboots-leave-tallies-stale.md) |
 | | [Small faults of the roster's commands](bugs/small-faults-of-the-roster-commands.md) |
 | | [After an exodus, the rest were slow to be ready](bugs/survivors-were-slow-to-be-ready.md) |
 | F52, F53 | [`watch` misjudged which copies were exempt](bugs/watch-misjudged-exempt-copies.md) |
@@ -319,8 +325,6 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | | [A later offer replaces an honest one (V6): open](bugs/a-later-offer-replaces-an-honest-one.md) |
 | F25, F32 | [A link that `To` repeated was left out of the whole](bugs/a-link-in-to-was-left-out-of-the-whole.md) |
 | | [A local user could borrow another message's header by SMTP](bugs/a-local-user-borrowed-a-header-by-smtp.md) |
-| Y21 | [A long cut outlasted the jurors' memory](bugs/a-long-cut-outlasted-the-jurors-memory.md) |
-| | [A long fetch of past listings answers no unlisted mail (U34): open](bugs/a-long-fetch-answers-no-unlisted-mail.md) |
 | U4 | [A lost roster dropped saved reports](bugs/a-lost-roster-dropped-saved-reports.md) |
 | V3 | [A member banned its honest mates for true signatures](bugs/a-member-banned-mates-for-true-signatures.md) |
 | | [A listing that a peer had missed kept it stale](bugs/a-missed-listing-put-a-peer-behind.md) |
@@ -335,7 +339,6 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | H7 | [A second copy kept a stamped campaign off the list](bugs/a-second-copy-kept-a-campaign-off-the-list.md) |
 | Y1, Y3 | [A second gateway's stamp passed for a repeat](bugs/a-second-gateways-stamp-passed-for-a-repeat.md) |
 | B1 | [A node that was restored from a slow backup forgot past listings](bugs/a-slow-backup-forgot-past-listings.md) |
-| | [A slow start dates mail too late (U3, L130 e): open](bugs/a-slow-start-dates-mail-too-late.md) |
 | H1 | [A stale tally had a count](bugs/a-stale-tally-had-a-count.md) |
 | Q5 | [A stalled jury was forgotten every third epoch](bugs/a-stalled-jury-was-forgotten.md) |
 | U17 | [A starting node listened, but did not answer](bugs/a-start-synced-each-file-in-turn.md) |
@@ -367,7 +370,6 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | J9 | [Newcomers that started late left the whole network unready](bugs/late-newcomers-left-all-unready.md) |
 | Q1, Q2 | [Liars alone reached the bar](bugs/liars-reached-the-bar.md) |
 | W2, H3, G1, U41 | [Mail taken after a start in a cut was dropped](bugs/mail-after-a-start-in-a-cut-was-dropped.md) |
-| Y20, Y21 | [Mail from a very long cut was tallied, but listed nothing](bugs/mail-from-a-very-long-cut-listed-nothing.md) |
 | B10, J6, N17, U43 | [The silence of members that lacked past listings was taken for a denial](bugs/members-that-lacked-listings-denied-them.md) |
 | O14, O4 | [`move` made a secret public, and a repeated `rekey` changed the key again](bugs/move-and-rekey-were-careless.md) |
 | H8, U44 | [Nine missed versions stranded a member](bugs/nine-missed-versions-stranded-a-member.md) |
@@ -375,7 +377,6 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | | [Old reports that came after a renewal woke no prover](bugs/old-reports-after-a-renewal-woke-no-prover.md) |
 | | [One `clear` by a busy authority makes every follower stale (C10): open](bugs/one-clear-makes-followers-stale.md) |
 | V2 | [One host could freeze a follower](bugs/one-host-could-freeze-a-follower.md) |
-| | [One sound witness too few leaves peers stale (U19, U45): open](bugs/one-sound-witness-too-few.md) |
 | O15 | [One version could replace every member](bugs/one-version-replaced-every-member.md) |
 | F26, F28 | [`Received` lines were misread, or believed of strangers](bugs/received-lines-were-misread.md) |
 | W6, H13, G4 | [Renewals beyond a quota were skipped for good](bugs/renewals-beyond-a-quota-were-skipped.md) |
