@@ -190,8 +190,10 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 
 | | Open |
 |---|---|
+| Y70 | [A held listing hides a past one](bugs/a-held-listing-hides-a-past-one.md) |
+| Y62 | [Founders that never start keep others catching up](bugs/absent-founders-keep-others-catching-up.md) |
 | Y63, Y65 | [A new majority waits for the old one](bugs/a-new-majority-waits-for-the-old-one.md) |
-| Y62, Y64 | [A node that caught up skipped the lease](bugs/a-node-that-caught-up-skipped-the-lease.md) |
+| Y64 | [A node that caught up skipped the lease](bugs/a-node-that-caught-up-skipped-the-lease.md) |
 | Y61 | [A restart put held listings in the memory](bugs/a-restart-put-held-listings-in-the-memory.md) |
 | P12, L130 e, U3 | [Full machines forgot reports before the rest had come](bugs/full-machines-forgot-reports-before-the-rest-came.md) |
 | U7 | [Liars gave a node heads that left a listing out](bugs/liars-gave-heads-that-left-a-listing-out.md) |

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/list"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig/sigtest"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -43,6 +44,21 @@ func TestAFewClaimsDoNotHideThatAnItemWasPopular(t *testing.T) {
 	got := rulestest.Must(node.Lookup(t.Context(), hex.EncodeToString(item.Fingerprint()), "claim"))
 	if got.Status != "reported" || got.Remembered == nil || got.Remembered.Reported {
 		t.Errorf("it is %s, and remembered as %+v", got.Status, got.Remembered)
+	}
+}
+
+func TestAHeldListingDoesNotHideThatAnItemWasPopular(t *testing.T) {
+	if knownbug.Open(t, "Y70", `it is stale, and not remembered`) {
+		return
+	}
+	f, node := servedFake(t)
+	item := stamped(0xcc)
+	f.local.Past.Note(item, time.Now().Add(-time.Hour))
+	for _, when := range []string{"before", "in"} {
+		if got := rulestest.Must(node.Lookup(t.Context(), hex.EncodeToString(item.Fingerprint()), "stamp")); got.Remembered == nil {
+			t.Fatalf("%s the lease it is %s, and not remembered", when, got.Status)
+		}
+		f.list.Hold(list.Entry{Item: item, Count: 9, CountedIn: 7})
 	}
 }
 
