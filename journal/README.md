@@ -190,7 +190,6 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 
 | | Open |
 |---|---|
-| Y70 | [A held listing hides a past one](bugs/a-held-listing-hides-a-past-one.md) |
 | Y62 | [Founders that never start keep others catching up](bugs/absent-founders-keep-others-catching-up.md) |
 | Y63, Y65 | [A new majority waits for the old one](bugs/a-new-majority-waits-for-the-old-one.md) |
 | Y64 | [A node that caught up skipped the lease](bugs/a-node-that-caught-up-skipped-the-lease.md) |
@@ -271,6 +270,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 
 | | Fixed |
 |---|---|
+| Y70 | [A held listing hid a past one](bugs/a-held-listing-hides-a-past-one.md) |
 | A131, H9 | [After an outage, a tally names the version before](bugs/a-tally-names-the-version-before.md) |
 | W3 | [A backup from before the first run was trusted](bugs/a-backup-from-before-the-first-run-was-trusted.md) |
 | O8 | [A version that took effect in the past voided saved reports](bugs/a-late-version-voided-saved-reports.md) |

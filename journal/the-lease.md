@@ -27,6 +27,11 @@ We did not build a short cut for when every member has the entry. Followers deny
 - An update with entries has a new kind of record in the log. Earlier releases' records are shown at once, as they were.
 - An entry that expires before it is shown goes to the memory all the same.
 
+## The finders' scripts
+
+Those that wait a fixed few seconds for a listing no longer reach a verdict. With 8 s more, those of X2, X3 and X7 pass, and so does that of O15 without its wait. H14's allows 8 s for `popular`, which came after 10.5.
+Those of H10, H12 and U7 wait for the very listing that is now held. H2's passes.
+
 ## What is left
 
 - A node whose only way to the rest is through liars can be given heads that leave an entry out, and so deny it for up to 21 s after a head has covered it (U7).

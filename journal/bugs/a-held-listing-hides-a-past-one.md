@@ -1,11 +1,13 @@
-# A held listing hides a past one (Y70)
+# A held listing hid a past one (Y70)
 
-**Open.** `TestAHeldListingDoesNotHideThatAnItemWasPopular` (internal/node/api) is expected to fail.
+**Found by** a model that read [the lease](../the-lease.md), and had not written it. Another showed it in a test.
 
-**Found by** a model that read [the lease](../the-lease.md), and had not written it. Another showed it in that test.
+**How it showed.** A remembered item was listed again, by a further copy or a few claims. Until that was shown, its lookups said only `stale`, so its mail had no score. Before the lease it always had one.
 
-**How it shows.** A remembered item is listed again, by a further copy or a few claims. Until that is shown, its lookups say only `stale`, so its mail has no score. Before the lease it always had one.
+**Cause.** A stale lookup searched the memory only while counting was behind.
 
-**Cause.** A stale lookup searches the memory only while counting is behind.
+**Fix.** It also does so for an item that is only held, and gives a note from before the held entry.
 
-**Fix.** None has been tried.
+**Tests.** `TestAHeldListingDoesNotHideThatAnItemWasPopular` (internal/node/api).
+
+**Cost.** None.

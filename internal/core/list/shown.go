@@ -62,8 +62,8 @@ func (l *List) show(t *table, k key, count int) {
 	}
 }
 
-// whyHeld is the reason for the doubt about an item that other peers may be showing already.
-const whyHeld = "a new listing waits until no node can deny it"
+// WhyHeld is the reason for the doubt about an item that other peers may be showing already.
+const WhyHeld = "a new listing waits until no node can deny it"
 
 // Lookup returns an item's shown entry, which may have no count, and why its status cannot be believed, or "".
 func (d Doubt) Lookup(item evidence.Item) (e Entry, why string) {
@@ -78,7 +78,7 @@ func (d Doubt) Lookup(item evidence.Item) (e Entry, why string) {
 	case d.Covers(item): // The list may lack the very count that makes a reported item popular.
 		why = d.Reason()
 	case has && (!listed || !bars.Reported(held)):
-		why = whyHeld
+		why = WhyHeld
 	}
 	return e, why
 }

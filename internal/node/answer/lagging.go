@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -14,14 +15,24 @@ import (
 // Search looks for a past listing, and says whether it could read all of those.
 type Search func(item evidence.Item, now time.Time) (age time.Duration, found, whole bool)
 
-// StillFlags says whether a node that is stale only because counting is behind knows an item to have been popular, and how long ago it was counted.
+// StillFlags says whether a node that is stale only because counting is behind, or for the lease, knows an item to have been popular,
+// and how long ago it was counted.
 func (m Moment) StillFlags(item evidence.Item, g *genesis.Genesis, now time.Time, search Search) (age time.Duration, flags bool) {
 	if !m.lags {
-		return 0, false
+		return m.listedBeforeHeld(item, g, now, search)
 	}
 	if v := verdict(client.Standing{}, m.Doubt, m.list, item); v.Status == client.Popular {
 		return max(0, now.Sub(g.StartOf(v.CountedIn))), true
 	}
 	age, flags, _ = search(item, now)
 	return age, flags
+}
+
+func (m Moment) listedBeforeHeld(item evidence.Item, g *genesis.Genesis, now time.Time, search Search) (age time.Duration, listed bool) {
+	if _, why := m.Doubt.Lookup(item); m.Stale || why != list.WhyHeld {
+		return 0, false
+	}
+	held, _ := m.list.Certified(item)
+	age, listed, _ = search(item, now)
+	return age, listed && g.EpochAt(now.Add(time.Second-1-age)) < held.CountedIn // A fetched note may be of the held entry itself.
 }

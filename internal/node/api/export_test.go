@@ -24,7 +24,9 @@ func servedFake(t testing.TB) (*fake, *client.Client) {
 	f := newFakeIn(t.TempDir())
 	_ = f.local.Past.Load() // It finds the allow list in its folder.
 	f.local.Clearings = clearing.NewBook(nil, time.Now())
-	server := httptest.NewServer(New(genesis.Defaults(), f, f.local))
+	g := genesis.Defaults()
+	g.Start = time.Now().Add(-13 * g.Epoch / 2) // The fake is in epoch 7.
+	server := httptest.NewServer(New(g, f, f.local))
 	t.Cleanup(server.Close)
 	return f, client.New(server.URL, nil)
 }

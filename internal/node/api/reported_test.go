@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/list"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig/sigtest"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -48,9 +47,6 @@ func TestAFewClaimsDoNotHideThatAnItemWasPopular(t *testing.T) {
 }
 
 func TestAHeldListingDoesNotHideThatAnItemWasPopular(t *testing.T) {
-	if knownbug.Open(t, "Y70", `it is stale, and not remembered`) {
-		return
-	}
 	f, node := servedFake(t)
 	item := stamped(0xcc)
 	f.local.Past.Note(item, time.Now().Add(-time.Hour))
@@ -59,6 +55,12 @@ func TestAHeldListingDoesNotHideThatAnItemWasPopular(t *testing.T) {
 			t.Fatalf("%s the lease it is %s, and not remembered", when, got.Status)
 		}
 		f.list.Hold(list.Entry{Item: item, Count: 9, CountedIn: 7})
+	}
+	first := stamped(0xdd)
+	f.list.Hold(list.Entry{Item: first, Count: 9, CountedIn: 7})
+	f.local.Past.Note(first, time.Now().Add(-time.Second))
+	if got := rulestest.Must(node.Lookup(t.Context(), hex.EncodeToString(first.Fingerprint()), "stamp")); got.Remembered != nil {
+		t.Errorf("the note of a held entry gives it away: %+v", got)
 	}
 }
 
