@@ -14,4 +14,4 @@
 
 **Cost.** That memory, and as many more files of the log.
 
-**L130 e still shows.** Among 36 nodes on one core, with two outages, 30 items were never listed. The eight that we saw shared one restarted holder. It is not traced.
+**L130 e still shows.** Among 36 nodes on one core, with two outages, 30 items were never listed. The eight that we saw shared one restarted holder. Another run had 15, and one before these fixes 138. Restarted holders accepted the mail of ten late items 9 to 30 s after their start, following refusals and timeouts. Those never listed are not traced.

@@ -16,6 +16,9 @@
 
 The burst of 30 s was only a long backlog. Its 300,000 deliveries wait at the relays, and one core takes about 1,400 a second. Before these three fixes, it was at rest after 300 s.
 
+**Still open: the split on one core,** whose mail alone makes it 85% to 97% busy. The arrears were gone after 50 s, and nothing was lost. But the network was still often stale 220 s after the heal.
+It seems that the pace rises while nodes refuse, and they then take all of their relays' backlog at once. On two cores, an earlier build was at rest after 50 s.
+
 **Cost.** A long backlog takes a few rounds of receipts to reach the pace. Full machines refuse all mail for a while after an outage, and their keepers level more slowly.
 
 **Found by** a model that overloaded small networks, and had not written the code.
