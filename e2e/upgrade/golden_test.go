@@ -100,8 +100,11 @@ func aNetworkHasAllThatItSaved(t *testing.T, release string) {
 			n.must(errors.Join(err, same("a saved report", got, want)))
 		}
 	}
-	for _, m := range listed { // No head had named the last ones, so they are new to an empty disk.
-		n.awaitListed(m, peers[wiped])
+	for _, want := range said.Certificates[peers[wiped].name] { // No head had named the last ones, so they are new to an empty disk.
+		n.within(patience, func() error {
+			_, err := peers[wiped].api().Certificate(t.Context(), want.Fingerprint, want.Scheme)
+			return err
+		})
 	}
 	for _, m := range nodes {
 		for _, want := range said.Certificates[m.name] {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
@@ -44,8 +45,8 @@ func playSpells(t *testing.T, all []replay.Campaign, copies int, relayOf func(sp
 	for number, c := range all {
 		at := 0.0
 		for i, m := range c {
-			// Copies that came seconds apart keep that distance.
-			soonest := at + min(m.Arrived.Sub(c[max(0, i-1)].Arrived), 3*time.Second).Seconds()
+			// Copies that came seconds apart keep that distance, since a listing and its lease take real time.
+			soonest := at + min(m.Arrived.Sub(c[max(0, i-1)].Arrived), 3*time.Second+params.Firm+params.HeadSpread).Seconds()
 			at = max(soonest, played(m.Arrived.Sub(c[0].Arrived.Truncate(roster.MaxWindow))))
 			hs.add(trace.Line{T: at, Deliver: fmt.Sprintf("%040x", number), To: []int{relayOf(number, i)}})
 		}

@@ -6,15 +6,18 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/samber/lo"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 // In two seconds a relay gets half as much again as a node takes in that time, while campaigns go on.
@@ -144,7 +147,7 @@ func TestOverloadedMachinesGoOnListing(t *testing.T) {
 	t.Parallel()
 	const capacity, from = 240, 2
 	seconds := int(size(10, 30))
-	play := func(perSecond int) (*history.History, check.Summary) {
+	play := func(perSecond int) (h *history.History, summary check.Summary, rate int) {
 		hs := newHardship(t, "steady", workload.Options{Nodes: 12, Epochs: seconds/10 + 3, Rate: 1})
 		hs.header.Overload = &trace.Overload{From: from, To: float64(from + seconds)}
 		hs.header.Limits.Speed = 0.1
@@ -153,13 +156,24 @@ func TestOverloadedMachinesGoOnListing(t *testing.T) {
 			hs.add(trace.Line{T: from + float64(i)/float64(perSecond), Deliver: fmt.Sprintf("%040x", i), To: random.Perm(hs.header.Nodes)[:5]})
 		}
 		hs.campaigns(random)
-		return hs.run(t)
+		// The rate is that of the slowest peer's certificates. The lease would take over half of a short overload.
+		certified := map[roster.ID]int{}
+		hs.ticked = func(at time.Duration, id roster.ID, l *list.List) {
+			if _, counted := certified[id]; !counted && at.Seconds() >= hs.header.Overload.To {
+				certified[id] = lo.CountBy(lo.Range(seconds*perSecond), func(i int) bool {
+					_, has := l.Certified(parse(history.Item{Scheme: "stamp", Fingerprint: fmt.Sprintf("%040x", i)}))
+					return has
+				})
+			}
+		}
+		h, summary = hs.run(t)
+		return h, summary, lo.Min(lo.Values(certified)) / seconds
 	}
-	_, best := play(capacity)
-	h, overloaded := play(capacity * 5 / 2)
+	_, _, best := play(capacity)
+	h, overloaded, rate := play(capacity * 5 / 2)
 
-	needCases(t, "listings a second at capacity", int(best.Overload.ListingsPerS), capacity*2/3)
-	needCases(t, "listings a second under overload", int(overloaded.Overload.ListingsPerS), int(best.Overload.ListingsPerS*4/5))
+	needCases(t, "listings a second at capacity", best, capacity*2/3)
+	needCases(t, "listings a second under overload", rate, best*4/5)
 	needCases(t, "items that fell due after it", overloaded.Checked.Listed, 4)
 	drops := 0
 	for _, s := range h.Statuses {
