@@ -68,7 +68,7 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `e2e.TestANodeOfTheLargestNetwork`, `TestANodeOfTheLargestNetworkHoldsAFullList` | a node among 400,000 stays under 112 and 136 MiB with `GOGC=10` | Removed with that advice. The same scenes, with default settings and the lower limits of 96 and 112 MiB, have lost their marks (N53): `TestANodeOfTheLargestNetworkMeetsItsMemoryTarget`, `TestAFullNodeOfTheLargestNetworkMeetsItsMemoryTarget` | read: yes; the limits are lower, and the settings harder |
 | `ambush.TestReportsThatHaveSlidAreCountedInFull` (since 958722a) | a later fallback batches what has slid, as no one path brings all of it | The same holders, liars, limit and deadline. Two paths happened to have no liar, so their members had all 40 reports, and the planted bug went unseen. Each path now also loses the Copies of a third of the holders | read: yes; it only loses more |
 | `ambush.TestALiarCannotHaveAHolderFloodItsCommittee` | a receipt that names a report 128 times has it sent again only once to each member | The same limits. Every member signed the receipt though none had the report, and a holder no longer probes signers, so nothing was sent again. Now a bare majority signs, and the rest are probed | read: yes; the limit is the same, and some must still be sent again |
-| `sim.TestPausingHalfOfAJuryDoesNotStopTheRest` | the stand-by takes over from a jury that is half paused | It now names `jury_size=180`, which was the default, so its network and faults are the same. With today's default the ranks that it spares could certify. `ambush.TestTheStandByListsForANarrowJuryThatIsKnockedOut` has that case | read: yes; it is the same scene. No simulation now pauses a jury of the default sizes |
+| `sim.TestPausingHalfOfAJuryDoesNotStopTheRest` | the stand-by takes over from a jury that is half paused | It now names `jury_size=180`, which was the default, so its network and faults are the same. With today's default the ranks that it spares could certify. `ambush.TestTheStandByListsForANarrowJuryThatIsKnockedOut` has that case | read: yes; it is the same scene. `TestPausingHalfOfADefaultJuryDoesNotStopTheRest` has since been added for the default sizes |
 | `ambush.TestLiarsOnAPanelKeepNoCountLow`, `juror.TestTranscripts/panel` (since 958722a) | liars on a panel keep no count low | Panels are gone, and the transcript with them. The scene is unchanged, as `TestLiarsWhoSignOnlyListingsKeepNoCountLow` | read: yes; it is the same scene |
 | `ambush.TestProposersCannotLearnWhatAJurorChecks` | padding gets no certificate | It names the former default sizes, so its draws are the same. With today's, one seed's liar has a rank whose turn comes after the second that the test waits; given two seconds it passes | read: yes; it is the same scene |
 | `ops.TestARealNodeHasTheMetricsThatAlertsUse` | alerts use only series that exist before any mail, and a busy node's metrics are well formed | The first is in `TestPrometheusNoticesWhatFailsAtASite`, for the milter and the authority too; the second is `TestABusyNodesMetricsAreWellFormed` | read: yes |
@@ -97,7 +97,7 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `route.TestNothingWaitsAtAQuietPeerOrOnAHoldersOwnPath` | as named | A busy holder's own path now waits for its slot, and `TestAHoldersOwnPathSharesTheFrameOfItsMatesReports` says so. The quiet peer is tried on every path | read: **weaker,** by the half whose rule has gone |
 | `store.TestASyncCoversOnlyWhatCameBeforeIt`, `flow.TestTheSlowdownKeepsTicksShortAndComesBack`, `juror.TestABusyJurorTellsFewMatesInATickAndManyOfEachProof`, the rest of `flow/pace_test.go` | as named | The gap counts from a sync's end; the second has moved; the third has the value of a constant that has gone; the last drive the tempo too, with the same limits | read: yes |
 | `e2e/mail`, `e2e/browser` | the mail programs and the pages | Most now have a window of an hour. Those that need a listing to lapse have none, as before | read: yes |
-| the simulator's model | | A link to a slow or paused node lasts 15 s, a tick follows the tempo, and a call checks its stamps together. No price has changed | read: each is as the node now does. The last makes every test that is short of CPU **easier,** though the node had always done so. Without it, at e6aa80c5, `TestSlowCoresGoOnListingAtFiveTimesTheirCapacity` fails, with 1,226 listings of 1,228; `TestFullMachinesRecoverFromACut` passes |
+| the simulator's model | | A link to a slow or paused node lasts 15 s, a tick follows the tempo, and a call checks its stamps together. No price has changed | read: each is as the node now does. The last makes every test that is short of CPU **easier,** though the node had always done so. Without it, at e6aa80c5, `TestSlowCoresGoOnListingAtFiveTimesTheirCapacity` fails, with 1,226 listings of 1,228, and at 32c8f12 with 1,068; one run under protocol 7 passed, with 1,249; `TestFullMachinesRecoverFromACut` passes |
 | the lab's liars on real processes | attacks at full strength | Up to 48 share [a host](hosted-liars.md) | read: yes for the protocol, where no attack has changed. They now withhold rosters and past listings. They take a fifth less CPU, so a full machine is **easier** on the honest |
 | the promise check's `lapses` | only a new copy lists an item again | So may a renewal, in its own two epochs, but only if its relay was out or saw no jury at work as the report's epochs closed, or has lost its disk. Two renewals are planted: with no fault near, and by a relay that was back in time | read: yes where no fault is near. It is looser in that a relay which gave no current answer in half an epoch is excused |
 | `ambush.TestATwinRecountsOnlyWhatItsHomeHasNot` | a twin spares the jury while its home proves, and recounts when it stops | The same scene and deadline. It now counts the twin's offers too, as its members may serve only themselves before the count is listed. `TestATwinsRecountReachesJurorsWhoKeepNoneOfItsReports` requires the proof itself to travel | read: yes, the two together. Alone it is stricter while the home proves, and weaker once that stops |

@@ -144,7 +144,11 @@ def split_holders(net, clients, dice):
     """Three holders are saved at an item's home. The whole home is paused, and two more holders come."""
     item = clients.item(dice)
     asker = dice.choice(net.all)
-    home = clients.about(asker, "tally", "/v1/items/{}/tally", item, clients.epoch(time() - 3)).body["committee"]
+    for _ in range(20):  # The last fault may just have restarted it.
+        if home := clients.about(asker, "tally", "/v1/items/{}/tally", item, clients.epoch(time() - 3)).body.get("committee"):
+            break
+        sleep(0.5)
+    assert home, f"node {asker} gave no tally for 10 s"
     holders = dice.sample([n for n in net.all if n not in home], 5)
     for n in holders[:3]:
         clients.deliver(n, [item], wait="saved")
