@@ -9,7 +9,7 @@ And an update that comes during one sync waits for the next too, so for up to 4 
 
 **Fix.** Once a later rank has made a head, it and those after it wait as the second rank and those after it do. While syncs keep ending, an update may wait until another node could show it: 5.5 s, or less where epochs are under 14 s. A disk that hangs shows after 3 s, as before.
 
-**On real processes,** one run each: with the proposers paused no node was stale. **The slow disk is only narrowed,** to 11.2 s a minute, though its ambush passes. We did not trace the rest.
+**On real processes,** one run each: with the proposers paused no node was stale. **The slow disk is only narrowed,** to 11.2 s a minute, though its ambush passes. By reading, the file `mark` is synced every 10 s within a sync of the log, which then takes 4 s.
 
 **Cost.** A node on a slow disk may show a count that is 2.5 s older. The first head after twelve ranks are lost, in each epoch, is as late as ever.
 
