@@ -163,3 +163,5 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | the outside check's `split_holders`; `ambush.TestPeersCutOffBehindLiarsWhoVoteOnBothSidesDenyNoListedItem` | as named | The first waits up to 10 s for the tally of its set-up. The second gains a case in which heartbeats cross, as a new doubt had hidden its planted bug | read: yes; every answer is still judged, and the old case stays |
 | every other test that has changed since 32c8f12 | as named | They gain cases, or follow new names and signatures | read: yes. None that passed has been marked as a known bug, and no mark has been widened |
 | `TestOverloadedMachinesGoOnListing`; `TestACorpusIsMarkedAsReplaySays` | a rate of listings; that `replay` predicts marks | The first counts certificates, with the same floors. The second keeps true distances of up to 10.5 s, and not 3. | read: yes. The first takes the slowest peer, and only the burst's items. The second is **easier** than it was, but never puts copies further apart than they really came |
+| `TestOverloadedMachinesGoOnListing`; `TestACorpusIsMarkedAsReplaySays` | a rate of listings; that `replay` predicts marks | The first counts certificates, with the same floors. The second keeps true distances of up to 10.5 s, and not 3. | |
+| the stand-ins of a slice (`slice.prove`) | that items of other committees are listed | Only the home proved them. Quicker heads changed the draws of `TestASliceListsDrawnClaims`, and five liars of nine then buried one. The twin now joins each retry, as a real one would. The target's item then took 18.8 s to certify, so a slice also goes on for a lease more while one is owed | |

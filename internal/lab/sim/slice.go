@@ -29,7 +29,7 @@ type SliceOptions struct {
 	Seed     uint64
 	// From is how far into a five-minute epoch the peers start, and For how long mail then comes.
 	From, For time.Duration
-	// Overtime is for how much longer the other load may go on, while a popular item is unlisted or miscounted.
+	// Overtime is for how much longer than the lease the other load may go on, while a popular item is unlisted or miscounted.
 	// That tells a late item from a lost one; the gain has no figure. It is off because a run then takes longer. Set it to
 	// judge listings or counts. See journal/bugs/floods-held-items-up-in-a-large-network.md.
 	Overtime time.Duration
@@ -223,7 +223,7 @@ func (s *slice) play() (*SliceResult, error) {
 	s.every(params.Tick, s.watch)
 	s.Sleep(warmUp)
 	costs := s.measure(s.For + sliceDrain - warmUp)
-	for end := s.now + s.Overtime; s.now < end && slices.ContainsFunc(s.followed, s.owed) && s.Sleep(time.Second); {
+	for end := s.now + params.Lease(sliceEpoch) + s.Overtime; s.now < end && slices.ContainsFunc(s.followed, s.owed) && s.Sleep(time.Second); {
 	}
 	return s.judge(costs), nil
 }

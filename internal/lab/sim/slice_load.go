@@ -232,7 +232,9 @@ func (s *slice) prove(proof rules.Proof, holders []roster.ID, share float64, rat
 		s.after(s.retry(tries), func() { try(tries + 1) })
 		if first := tries == 1 && len(holders) == sizes.Need; first || ration.Admits(s.now, ration.Price(s.now, holders)) {
 			ration.Charge(s.now, holders)
-			s.sendProof(home, proof)
+			if s.sendProof(home, proof); tries > 1 { // The twin has the reports too, and proves what stays unlisted.
+				s.sendProof(s.rules.Assign(proof.Item).Committee(1), proof)
+			}
 		}
 	}
 	try(1)
