@@ -47,7 +47,8 @@ type Message struct {
 	Recipients   []string `json:"recipients,omitempty" doc:"All those of the envelope, or none."`
 	Client       string   `json:"client,omitempty" doc:"The IP address that delivered it."`
 	Unanswered   bool     `json:"unanswered,omitempty" doc:"It has been delivered as unavailable, and is sent again to be counted and noted."`
-	AskedMS      int64    `json:"asked_ms,omitempty" doc:"When the filter was given the message, in milliseconds since 1970. If that is over an epoch ago, as after a pause, no key is claimed."`
+	Kept         bool     `json:"kept,omitempty" doc:"The filter has kept it to send again. The node answers once its keys are on disk, and fails if it may take them later."`
+	AskedMS      int64    `json:"asked_ms,omitempty" doc:"When the filter was given the message, in milliseconds since 1970. If that is over an epoch earlier than waited_ms says, as after a pause of the machine, no key is claimed."`
 	WaitedMS     uint32   `json:"waited_ms,omitempty" doc:"For how long the filter has had the message. A claim is dated so much before this request arrived."`
 }
 

@@ -17,9 +17,6 @@ import (
 
 func TestMailIsCountedThoughItsNodeIsAwayForEpochs(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "F50", "it was never counted") {
-		return
-	}
 	h, spam := header("claim"), letter("watches.example", 0, pitch)
 	h.Epoch = 10
 	n := startWith(t, cluster.Options{Header: h})

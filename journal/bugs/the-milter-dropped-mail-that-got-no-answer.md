@@ -10,8 +10,12 @@
 
 **Test.** `TestMailThatGotNoAnswerOutlastsARestartOfTheMilter`, `TestMailIsCountedThoughTheMilterIsKilledWhileItsNodeIsAway`, `TestMailThatGotNoAnswerIsSentAgainOrLoggedAsGivenUp`. `TestSlownessIsBounded` now waits, after its checks, for its kept message to expire.
 
-**Cost.** A stop can take 5 s more. While the node is away, a message waits up to 1 s for the disk, which then has its addresses. A node still takes no claim that is over an epoch old, so a longer outage loses its earlier mail, which is logged.
+**Cost.** A stop can take 5 s more. While the node is away, a message waits up to 1 s for the disk, which then has its addresses.
 
 A later tester found that what a full disk refused was dropped too (F51). It is now kept (`TestMailThatAFullDiskRefusedIsSentAgain`).
 
-**Expected to fail,** for the longer outage (F50): `TestMailIsCountedThoughItsNodeIsAwayForEpochs`.
+**A longer outage still lost mail (F50),** since a node took no claim that was over an epoch old. It now signs such a claim with its own date, once it is sure of its clock, and that goes the way of all late reports. The milter waits a week, unless it is nearly full.
+The tests are `TestMailIsCountedThoughItsNodeIsAwayForEpochs`, `TestAClaimThatWaitedForEpochsCountsUntilItsOwnWindowEnds` and `TestOldMailLeavesRoomForNew`.
+Addresses now stay on the milter's disk for as long. A milter that restarts under a fast clock dates its waiting mail too early.
+
+**Expected to fail,** for a milter that is full: `TestAllOfABusyRelaysMailOutlastsALongOutage`. Stamps still expire.

@@ -3,6 +3,8 @@ package ambush
 import (
 	"testing"
 	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 // The claim came in epoch 2, and the holder is given it in epoch 3.
@@ -31,6 +33,35 @@ func TestAClaimThatWaitedCountsInItsOwnEpochsAlone(t *testing.T) {
 			w.run(length)
 			if holders := townHolders(w.tally(1, item, 4)); len(holders) > 0 {
 				t.Errorf("the holders of epoch 4 are %v", holders)
+			}
+		})
+	}
+}
+
+// The claim came in epoch 2, which is still open, closed or gone from the log when the holder is given it.
+func TestAClaimThatWaitedForEpochsCountsUntilItsOwnWindowEnds(t *testing.T) {
+	const holder, length, window = 0, 5 * time.Second, 16
+	for name, epochs := range map[string]time.Duration{"open": 1, "closed": 3, "gone": 10} {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t, 7, length, func(s *roster.Sizes) { s.Window.Seconds = window * 5 })
+			item := w.claimAt(0)
+			w.run(length + 3*time.Second - w.elapsed)
+			w.deliver(item, 1)
+			waited := epochs*length + time.Second
+			w.run(waited)
+			if _, err := w.peers[holder].Claim(w.now(holder), item, waited); err != nil {
+				t.Fatal(err)
+			}
+			w.run(length / 10)
+			w.restart(holder)
+			w.run(length)
+			holders := 2
+			for checks := 0; holders > 0; checks++ {
+				w.run(length)
+				epoch := w.Genesis.EpochAt(w.wall())
+				if holders = len(townHolders(w.tally(2, item, epoch))); holders == 1 || holders == 0 && checks == 0 || checks > 2*window {
+					t.Fatalf("two copies came together, and epoch %d has %d holders", epoch, holders)
+				}
 			}
 		})
 	}

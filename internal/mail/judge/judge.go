@@ -28,10 +28,13 @@ var (
 	claim = evidence.Claim.String()
 )
 
+// ErrPutOff is among the errors of a kept message that must be sent again. It is judged only once it is taken.
+var ErrPutOff = errors.New("send the message again")
+
 // Network is the node's view of the network, while one message is judged.
 type Network interface {
 	Schemes() []string
-	// Observe does not wait for the disk: one sighting is not worth delaying mail for.
+	// Observe waits for the disk only if the message is kept: one sighting is not worth delaying mail for.
 	// It returns an error, or nil, for each observation.
 	Observe([]client.Observation) []error
 	// Read calls read until its lookups are all of one moment.
@@ -64,6 +67,9 @@ func (j *Judge) Judge(n Network, m client.Message, now time.Time) (f client.Find
 		plan, spam := PlanFor(m, familiar, &j.Stock), SpamPlanFor(m, familiar, &j.Stock)
 		stamps, claims := Observations(n.Schemes(), plan.Report)
 		unreported = errors.Join(append(n.Observe(stamps), n.Observe(claims)...)...)
+		if errors.Is(unreported, ErrPutOff) {
+			return f, unreported
+		}
 		add := j.Copies.Begin()
 		defer func() { add(copyOf(m, slices.Concat(plan.Marks, spam.Marks, spam.outline), asDelivered(m, f), now)) }()
 		n.Read(func() { f = find(n, plan, spam, m.Named) })

@@ -20,10 +20,14 @@ import (
 )
 
 const (
-	// maxLate messages wait for the node to answer or have room, for up to latePatience: a stamp's life, with the default epochs.
+	// maxLate messages wait for the node to answer or have room, for up to latePatience, which is the default window.
 	maxLate      = 4096
-	latePatience = 10 * time.Minute
-	lateAtOnce   = 8
+	latePatience = 7 * 24 * time.Hour
+	// Once crowdedLate wait, those that are older than a stamp's life, with the default epochs, give way to newer ones.
+	crowdedLate = maxLate * 7 / 8
+	stampLife   = 10 * time.Minute
+	// lateAtOnce share each of the node's syncs.
+	lateAtOnce = 64
 	// They use what live mail leaves of so many sightings. The rest of what a node takes is for its other clients.
 	latePerSecond = params.MailPerSecond * 4 / 5
 	lateBurst     = params.MailBurst * 2 / 3
@@ -58,15 +62,16 @@ func (s *Scanner) Finish(log *slog.Logger) {
 	}
 }
 
-// reportLate sends a message that has had its result, until the node has taken it. It keeps its date.
+// reportLate sends a message that has had its result, until the node has it on disk. It keeps its date.
 func (s *Scanner) reportLate(log *slog.Logger, m client.Message, at time.Time, done func()) {
 	s.lateTurns <- struct{}{}
 	defer func() { _, _ = <-s.lateTurns, <-s.late }()
 	defer done()
 	ctx, cancel := context.WithDeadline(context.Background(), at.Add(latePatience))
 	defer cancel()
+	m.Kept = true
 	again, err := s.tryLate(ctx, m, at)
-	for again && ctx.Err() == nil {
+	for again && ctx.Err() == nil && (time.Since(at) < stampLife || len(s.late) <= crowdedLate) {
 		time.Sleep(describeEvery) // It keeps its turn, so that all wait while the node is over its rate.
 		again, err = s.tryLate(ctx, m, at)
 	}
@@ -77,6 +82,8 @@ func (s *Scanner) reportLate(log *slog.Logger, m client.Message, at time.Time, d
 
 // tryLate says again if the node did not answer, or put it off.
 func (s *Scanner) tryLate(ctx context.Context, m client.Message, at time.Time) (again bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, stampLife)
+	defer cancel()
 	node, err := s.describeNode(ctx)
 	if err != nil {
 		return true, err
@@ -85,14 +92,13 @@ func (s *Scanner) tryLate(ctx context.Context, m client.Message, at time.Time) (
 		return false, err
 	}
 	judgement, err := s.judge(ctx, m, node, at)
-	refusal, answered := errors.AsType[*client.Error](err)
 	switch again = putOff(judgement, err); {
-	case answered && strings.Contains(refusal.Message, client.TakenWithoutEpoch):
+	case takenWithoutEpoch(err):
 		return false, nil
 	case judgement.Unreported != "":
 		return again, errors.New(judgement.Unreported)
 	}
-	return again || unanswered(err), err
+	return again || unanswered(err) || unavailable(err), err
 }
 
 func unanswered(err error) bool {
@@ -106,9 +112,15 @@ func unavailable(err error) bool {
 	return answered && refusal.Code == http.StatusServiceUnavailable
 }
 
+func takenWithoutEpoch(err error) bool {
+	return err != nil && strings.Contains(err.Error(), client.TakenWithoutEpoch)
+}
+
 // putOff says whether a key was refused that the node may take later.
 func putOff(judgement client.Judgement, err error) bool {
-	return overloaded(judgement, err) || strings.Contains(fmt.Sprint(judgement.Unreported, err), peer.ErrDisk.Error())
+	why := fmt.Sprint(judgement.Unreported, err)
+	return overloaded(judgement, err) || strings.Contains(why, peer.ErrDisk.Error()) ||
+		strings.Contains(why, peer.ErrNoEpoch.Error()) && !takenWithoutEpoch(err)
 }
 
 // overloaded says whether a key was refused for the node's rate. One with no epoch says so only in words.

@@ -13,6 +13,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // absentNode loses every message until it is back.
@@ -100,4 +101,71 @@ func TestAFiltersReportOutlastsARestartOfTheNode(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+// undatedNode refuses all mail for its wrong clock until it is back. It counts what it is then to put on disk.
+type undatedNode struct{ absentNode }
+
+func (n *undatedNode) Judge(_ context.Context, m client.Message) (client.Judgement, error) {
+	if time.Now().Before(n.backAt) {
+		return client.Judgement{Unreported: peer.ErrHeld.Error()}, nil
+	} else if m.Kept {
+		n.late.Add(1)
+	}
+	return client.Judgement{}, nil
+}
+
+func TestMailThatAWrongClockRefusedForAnHourIsSentAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &undatedNode{absentNode{backAt: time.Now().Add(time.Hour)}}
+		New(configFor(node)).ask(quiet, client.Message{}, time.Now())
+		if time.Sleep(2 * time.Hour); node.late.Load() != 1 {
+			t.Errorf("it was taken %d times", node.late.Load())
+		}
+	})
+}
+
+// sortingNode is an absentNode that also counts the messages that have waited only briefly.
+type sortingNode struct {
+	absentNode
+	fresh atomic.Int32
+}
+
+func (n *sortingNode) Judge(ctx context.Context, m client.Message) (client.Judgement, error) {
+	judgement, err := n.absentNode.Judge(ctx, m)
+	if err == nil && time.Since(time.UnixMilli(m.AskedMS)) < stampLife {
+		n.fresh.Add(1)
+	}
+	return judgement, err
+}
+
+// takenAfterAnHour returns how many messages reach a node that is away for an hour, of some that come at its start and some near its end.
+func takenAfterAnHour(t *testing.T, early, recent int) (taken, ofRecent int) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &sortingNode{absentNode: absentNode{backAt: time.Now().Add(time.Hour)}}
+		s := New(configFor(node))
+		for _, messages := range []int{early, recent} {
+			for range messages {
+				s.ask(quiet, client.Message{}, time.Now())
+			}
+			time.Sleep(59 * time.Minute)
+		}
+		taken, ofRecent = int(node.late.Load()), int(node.fresh.Load())
+	})
+	return taken, ofRecent
+}
+
+func TestOldMailLeavesRoomForNew(t *testing.T) {
+	if _, taken := takenAfterAnHour(t, maxLate, 500); taken != 500 {
+		t.Errorf("%d of the last 500 were taken", taken)
+	}
+}
+
+func TestAllOfABusyRelaysMailOutlastsALongOutage(t *testing.T) {
+	if knownbug.Open(t, "F50", `of 5000 were taken`) {
+		return
+	}
+	if taken, _ := takenAfterAnHour(t, 2500, 2500); taken != 5000 {
+		t.Errorf("%d of 5000 were taken", taken)
+	}
 }

@@ -86,7 +86,7 @@ func New(c Config) *Scanner {
 	return &Scanner{
 		config: c, tally: newTally(), room: semaphore.NewWeighted(maxHeldBytes), parsers: make(chan struct{}, maxParsers),
 		late: make(chan struct{}, maxLate), lateTurns: make(chan struct{}, lateAtOnce), latePace: rate.NewLimiter(latePerSecond, lateBurst),
-		shelvers: make(chan struct{}, lateAtOnce),
+		shelvers: make(chan struct{}, maxShelvers),
 	}
 }
 

@@ -19,6 +19,7 @@ const (
 	// shelvedSuffix ends the name of a file that has one message, as the body of POST /v1/mail with no stamps.
 	shelvedSuffix   = ".mail.v1"
 	maxShelvedBytes = 4 << 20
+	maxShelvers     = 8
 	// shelfPatience is how long a slow disk may hold a message up.
 	shelfPatience = time.Second
 )

@@ -4,7 +4,9 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
@@ -46,7 +48,7 @@ func mailRoutes() []route {
 	return []route{{
 		method: http.MethodPost, path: "/v1/mail", handle: (*server).judge, beforeEpoch: true,
 		id: "judge", summary: "Report a message's keys, and ask whether it is bulk",
-		description: "This is the milter's call. It applies the known senders and the whole allow list, and does not wait for the disk. " +
+		description: "This is the milter's call. It applies the known senders and the whole allow list, and waits for the disk only if the message is `kept`. " +
 			"A node with no epoch takes the keys, and answers 503. Domains, the author and the list's name are given in lower case.",
 		request: client.Message{}, answer: client.Judgement{},
 	}, acceptedRoute(), spamRoute(), copiesRoute(), {
@@ -98,9 +100,13 @@ func (s *server) judge(r *http.Request) (any, error) {
 	}
 	// The filter's clock can only keep a claim from being made. If it gave the date, it could give a wrong one.
 	waited := access.Waited(r) + time.Duration(m.WaitedMS)*time.Millisecond
-	view := &mailView{server: s, came: time.Now().Add(-waited), late: m.AskedMS != 0 && time.Since(time.UnixMilli(m.AskedMS)) > s.genesis.Epoch}
+	view := &mailView{server: s, ctx: r.Context(), kept: m.Kept, came: time.Now().Add(-waited)}
+	view.late = m.AskedMS != 0 && view.came.Sub(time.UnixMilli(m.AskedMS)) > s.genesis.Epoch
 	view.at = answer.Now(s.node)
 	finding, unreported := s.local.Mail.Judge(view, m, s.dateIn(view.at.Epoch))
+	if errors.Is(unreported, judge.ErrPutOff) {
+		return nil, unreported
+	}
 	view.noteRefusal(finding)
 	if view.at.Epoch == 0 {
 		return nil, cmp.Or(unreported, errTakenWithoutEpoch)
@@ -144,7 +150,10 @@ func (s *server) dateIn(epoch uint64) time.Time {
 type mailView struct {
 	server *server
 	at     answer.Moment
-	// came is when the relay had the message, and late says that the filter's clock puts that over an epoch ago.
+	// kept says that the filter deletes its copy on the answer. So that waits for the disk, until ctx ends.
+	kept bool
+	ctx  context.Context
+	// came is when the relay had the message, and late says that the filter's clock puts that over an epoch earlier.
 	came time.Time
 	late bool
 	// outcomes has the error, or nil, of each observation.
@@ -153,7 +162,7 @@ type mailView struct {
 	counted bool
 }
 
-var errLate = errors.New("the request is over an epoch old: the node was paused, or its clock and the filter's differ")
+var errLate = errors.New("the message is over an epoch older than its wait: a machine was paused, or the node's clock and the filter's differ")
 
 func (v *mailView) Schemes() []string { return v.server.node.Policy().Schemes }
 
@@ -176,7 +185,12 @@ func (v *mailView) Observe(observations []client.Observation) []error {
 			sightings[i].err = errLate
 		}
 	}
-	_, err := v.server.submit(sightings, client.WaitDisk)
+	var err error
+	if !v.kept {
+		_, err = v.server.submit(sightings, client.WaitDisk)
+	} else if err = v.server.confirm(v.ctx, sightings, client.WaitDisk); err != nil {
+		return slices.Repeat([]error{fmt.Errorf("%w; %w", err, judge.ErrPutOff)}, len(sightings))
+	}
 	failures := make([]error, len(sightings))
 	for i, o := range sightings {
 		failures[i] = cmp.Or(o.err, err)

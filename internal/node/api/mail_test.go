@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 )
 
@@ -122,4 +123,20 @@ func TestAClientAtTheAPIsOwnAddressIsOnItsMachine(t *testing.T) {
 			t.Errorf("%s: want %v", from, want)
 		}
 	}
+}
+
+func TestKeptMailIsAnsweredAndNotedOnlyOnceItIsOnDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, asked := newFake(), strconv.FormatInt(time.Now().Add(-time.Hour).UnixMilli(), 10)
+		request := `POST /v1/mail {"keys":[{"fingerprint":"$A"}],"kept":true,"waited_ms":3600000,"asked_ms":` + asked + `}`
+		f.diskErr = peer.ErrDisk
+		if w := f.call(request); w.Code != http.StatusInsufficientStorage {
+			t.Errorf("the sync failed: %d %s", w.Code, w.Body)
+		}
+		f.diskErr = nil
+		w := f.call(request)
+		if checked := f.local.Mail.Counters()["mail_checked"]; w.Code != http.StatusOK || f.waited != time.Hour || checked != 1 {
+			t.Errorf("%d %s; it is dated %v ago, and was noted %d times", w.Code, w.Body, f.waited, checked)
+		}
+	})
 }
