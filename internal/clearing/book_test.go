@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -347,6 +348,16 @@ func TestUndoingAKeyOfTwoEditionsTakesBackNeither(t *testing.T) {
 	_, err := newRealm(4).member(0).Revise(nil, start, asks(day, "a", "b"), asks(day, "a", "c"), undoes("a"))
 	if !errors.Is(err, ErrNotAsked) || !strings.Contains(err.Error(), fmt.Sprintf("%x", key("b"))) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestUndoingAFingerprintTwiceLeavesItsFilesRequest(t *testing.T) {
+	if knownbug.Open(t, "F42", `the file's request is gone`) {
+		return
+	}
+	plea, err := newRealm(4).member(0).Revise(nil, start, asks(day, "a", "b"), asks(day, "a"), undoes("a"), undoes("a"))
+	if err == nil && len(plea.Again(start)) == 0 {
+		t.Error("the file's request is gone")
 	}
 }
 

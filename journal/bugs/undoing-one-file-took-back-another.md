@@ -13,3 +13,5 @@ A file's keys have changed since 32c8f12, so a request from then looked like ano
 **Tests.** `TestRevising`, `TestUndoingAKeyOfTwoEditionsTakesBackNeither`, `TestAFileNamesItsOutlineAndBothDigestsThatAnMboxAllows`.
 
 **Cost.** A message that was cleared both by its file and by its fingerprint takes two undoings.
+
+**Open (F42).** The second of those looks just like a repeat of the first, as after a timeout. To refuse it would leave no way to undo a file that is gone, by the key that `clear` printed. `TestUndoingAFingerprintTwiceLeavesItsFilesRequest` is expected to fail.
