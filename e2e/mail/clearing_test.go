@@ -14,6 +14,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/lab/cluster"
+	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/mail/inlet"
 	"tallyfold.org/tallyfold/internal/mail/keyset"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -30,8 +31,12 @@ The next issue will have the accounts, and a report on the state of the roof.
 
 // Members 5 and 6 lie, which is as many as may.
 func TestANewsletterIsClearedEverywhereDespiteLiarsAndFaults(t *testing.T) {
+	withEitherWindow(t, 15, testClearingUnderFaults)
+}
+
+func testClearingUnderFaults(t *testing.T, h trace.Header) {
 	t.Parallel()
-	n, spam := startWithPortsAnd(t, lapsing(15)), letter("watches.example", 0, pitch)
+	n, spam := startWithPortsAnd(t, h), letter("watches.example", 0, pitch)
 	key, spamKey, digest := keysOf(t, parishNews, "")[0], keysOf(t, spam, "")[0], pyzorDigest(t, parishNews)
 	file := putFile(t, t.TempDir(), "news.eml", parishNews)
 	rawSpamKey, _ := hex.DecodeString(spamKey)
@@ -86,8 +91,12 @@ func TestANewsletterIsClearedEverywhereDespiteLiarsAndFaults(t *testing.T) {
 	if _, err := n.client(1).AddPlea(t.Context(), old); err == nil || !strings.Contains(err.Error(), "later plea") {
 		t.Errorf("a replay over HTTP: %v", err)
 	}
-	r.await("reader", parishNews, "delivered [remembered; score=2")
-	r.await("reader", spam, "delivered [remembered; score=2")
+	mark := "delivered [remembered; score=2"
+	if h.Window > 0 { // Further copies have them listed again.
+		mark = "delivered [popular; score=3"
+	}
+	r.await("reader", parishNews, mark)
+	r.await("reader", spam, mark)
 	stop()
 	if got, err := n.client(3).Clearing(t.Context(), spamKey); err != nil || got.Members != 2 || liar.given.Load() == 0 {
 		t.Errorf("the liars have %+v, and gave %d pleas (%v)", got.Clearing, liar.given.Load(), err)

@@ -19,6 +19,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/lab/cluster"
+	"tallyfold.org/tallyfold/internal/lab/trace"
 )
 
 const contribScanPort = "127.0.0.1:7403"
@@ -29,22 +30,26 @@ type filter func(message string) (header string, score float64)
 
 // testFilter has the filter make up a campaign's threshold, and follows the listing through its life.
 func testFilter(t *testing.T, scores bool, start func(t *testing.T, scanPort string) filter) {
+	withEitherWindow(t, 15, func(t *testing.T, h trace.Header) { testFilterUnder(t, h, scores, start) })
+}
+
+func testFilterUnder(t *testing.T, short trace.Header, scores bool, start func(t *testing.T, scanPort string) filter) {
 	t.Parallel()
 	const own = threshold - 1
-	short := lapsing(15)
 	n, choir := startWith(t, cluster.Options{Header: short}), newOpendkim(t, "choir.example")
 	port := freeAddress(t)
 	milter := startDaemon(t, "tallyfold", "milter", "--dir", n.nodeDir(own), "--listen", freeAddress(t), "--scan", port, "--resolver", serveKeys(t, choir))
 	awaitListening(t, port)
 	scan := start(t, port)
+	check := func(message, prefix string, want float64) error {
+		if got, score := scan(message); !strings.HasPrefix(got, prefix) || scores && score != want {
+			return fmt.Errorf("the header is %q and the score %v; want %q and %v", got, score, prefix, want)
+		}
+		return nil
+	}
 	await := func(message, prefix string, want float64) {
 		t.Helper()
-		eventually(t, func() error {
-			if got, score := scan(message); !strings.HasPrefix(got, prefix) || scores && score != want {
-				return fmt.Errorf("the header is %q and the score %v; want %q and %v", got, score, prefix, want)
-			}
-			return nil
-		})
+		eventually(t, func() error { return check(message, prefix, want) })
 	}
 
 	spam := "X-Tallyfold: known\n" + personalised(1)
@@ -93,7 +98,7 @@ func testFilter(t *testing.T, scores bool, start func(t *testing.T, scanPort str
 
 	n.senders(own, "add", choir.domain)
 	await(choir.sign(letter(choir.domain, own, strings.Repeat(pitch+".A line with a dot, a $sign, a \\backslash and an é.\n", 2000))), "known;", 0)
-	await(spam, "remembered; score=2;", 2)
+	n.onceLapsed(short, own, keys[0], func() error { return check(spam, "remembered; score=2;", 2) })
 	n.listAsSpam("claim", spam)
 	await(spam, "spam; score=4;", 4)
 	await("Auto-Submitted: auto-replied\n"+spam, "suspect; score=2;", 2)

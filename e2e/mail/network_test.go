@@ -162,3 +162,18 @@ func (n network) awaitStatus(i int, scheme, fingerprint, status string) {
 		return err
 	})
 }
+
+// onceLapsed awaits a check that sends node i a copy of a remembered message.
+// Within a window each copy has that listed again, so each try waits for the listing to lapse.
+func (n network) onceLapsed(h trace.Header, i int, key string, check func() error) {
+	n.t.Helper()
+	if h.Window == 0 {
+		eventually(n.t, check)
+		return
+	}
+	n.awaitStatus(i, "claim", key, client.NotPopular)
+	eventually(n.t, func() error {
+		n.awaitStatus(i, "claim", key, client.NotPopular)
+		return check()
+	})
+}

@@ -35,9 +35,13 @@ func startWithPortsAnd(t *testing.T, h trace.Header) network {
 }
 
 func TestThePortsAnswerFromMemory(t *testing.T) {
+	withEitherWindow(t, 10, testThePortsMemory)
+}
+
+func testThePortsMemory(t *testing.T, h trace.Header) {
 	t.Parallel()
 	const last = peers - 1
-	n, spam := startWithPortsAnd(t, lapsing(10)), bulkMail("clocks")
+	n, spam := startWithPortsAnd(t, h), bulkMail("clocks")
 	digest, rspamd, site := pyzorDigest(t, spam), n.startRspamd(last), spamAssassinSite(t)
 	putFile(t, site, "pyzor.cf", fmt.Sprintf("pyzor_options --homedir %s\n", n.pyzorHome(last)))
 	for i := range threshold {
@@ -48,11 +52,21 @@ func TestThePortsAnswerFromMemory(t *testing.T) {
 	n.dig(last, "127.0.0.3", digest, "A")
 	n.dig(last, `"remembered age_s=`, digest, "TXT")
 	n.awaitStatus(last, "claim", digest, client.NotPopular)
-	n.pyzor(last, " s ago')\t5\t0", spam, "check")
-	awaitRules(t, site, spam, "PYZOR_CHECK")
-	if result := rspamd(spam, "Symbol: TALLYFOLD_BULK_REMEMBERED (2.00)"); !strings.Contains(result, "Score: 2.00") {
-		t.Errorf("a memory scores more than once:\n%s", result)
+	var output string
+	prints := func(want string, program func() string) {
+		n.onceLapsed(h, last, digest, func() error {
+			if output = program(); !strings.Contains(output, want) {
+				return fmt.Errorf("there is no %q in:\n%s", want, output)
+			}
+			return nil
+		})
 	}
+	prints("Symbol: TALLYFOLD_BULK_REMEMBERED (2.00)", func() string { return rspamd(spam, "Score: ") })
+	if !strings.Contains(output, "Score: 2.00") {
+		t.Errorf("a memory scores more than once:\n%s", output)
+	}
+	prints(" s ago')\t5\t0", func() string { return awaitOutput(t, "\t", spam, "pyzor", "--homedir", n.pyzorHome(last), "check") })
+	awaitRules(t, site, spam, "PYZOR_CHECK")
 
 	n.allow(last, "fingerprint "+digest)
 	n.dig(last, "status: NXDOMAIN", digest, "A")
