@@ -64,7 +64,7 @@ func (f *Feed) FindGaps(now role.Moment, r *roster.Roster, neighbours []roster.I
 	f.hearsNoQuorum = isMember && c.all == r.Len()-1 && c.heard+1 < rules.Quorum(r.Len(), r.Len())
 	f.Standing.Gaps = f.hasGaps(now, c, isMember && c.level == r.Len()-1)
 	wasOutvoted := f.outvoted
-	if f.outvoted = !f.Standing.Gaps && 2*(c.level+c.lingering) < c.all; wasOutvoted && !f.outvoted {
+	if f.outvoted = !f.Standing.Gaps && 2*(c.level+c.lingering+c.refuted) < c.all; wasOutvoted && !f.outvoted {
 		f.catchUpAgain() // What has ended the doubt may not be synced yet.
 	}
 	if !f.Standing.Gaps {
@@ -81,6 +81,8 @@ type comparison struct {
 	lingering int
 	// disputing counts the others that have lately sent an update which was refused.
 	disputing int
+	// refuted counts the others that have only failed to serve what a much later firm head does without.
+	refuted int
 	// awaited says that the list had gaps, and some other neighbour is still serving it.
 	awaited bool
 }
@@ -94,6 +96,8 @@ func (f *Feed) compare(now role.Moment, neighbours []roster.ID, heard func(roste
 		if !heard(id) || !f.Updates.Level(now.Mono, id) {
 			if heard(id) && f.disputing(now.Mono, id) {
 				c.disputing++
+			} else if heard(id) && now.Mono <= f.heads.firm.FreshUntil() && f.Updates.LevelButFor(f.heads.firm.Made-params.OweAfter, now.Mono, id) {
+				c.refuted++
 			} else if !f.Standing.Gaps && f.Lingers(now.Mono, id) {
 				c.lingering++
 			}
@@ -116,7 +120,7 @@ func (f *Feed) compare(now role.Moment, neighbours []roster.ID, heard func(roste
 // waits for more while most of its neighbours are such. It cannot wait for ever: after a total outage they all are.
 func (f *Feed) hasGaps(now role.Moment, c comparison, levelWithEveryMember bool) bool {
 	hadGaps := f.Standing.Gaps
-	most := c.level > 0 && 2*(c.level+c.lingering+c.disputing) >= c.all
+	most := c.level > 0 && 2*(c.level+c.lingering+c.refuted+c.disputing) >= c.all
 	unsure := f.caughtUpIn == 0 && 2*c.vouching < c.all && !levelWithEveryMember
 	patient := f.patient(now, most)
 	waiting := patient && (c.awaited || unsure)
