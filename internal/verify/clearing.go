@@ -13,6 +13,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clearing"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/answer"
 )
 
@@ -110,8 +111,13 @@ func compareAskers(c client.ClearingCertificate, a clearing.Account) (unbacked i
 func (v Verifier) heldInItsTime(a clearing.Account) error {
 	next := v.rosters.Version(a.Voices.Version + 1)
 	for _, asker := range a.Askers {
-		if next != nil && v.genesis.EpochAt(time.Unix(asker.Made, 0)) > next.FromEpoch && slices.Contains(a.Proof, asker.Plea) {
-			return fmt.Errorf("%v asked after roster %d had ended", asker.Plea.Signer, a.Voices.Version)
+		asked := v.genesis.EpochAt(time.Unix(asker.Made, 0))
+		if next == nil || asked <= next.FromEpoch || !slices.Contains(a.Proof, asker.Plea) {
+			continue
+		}
+		governing, known := v.governing(asked)
+		if enough, err := v.sufficeUnder(governing, a.Askers); !known || !enough {
+			return cmp.Or(err, fmt.Errorf("%v asked after roster %d had ended", asker.Plea.Signer, a.Voices.Version))
 		}
 	}
 	return nil
@@ -123,9 +129,14 @@ func (v Verifier) heldToItsEnd(a clearing.Account) error {
 	if last.Version <= a.Voices.Version {
 		return nil
 	}
-	then, err := v.Present.From(last)
-	if err == nil && !clearing.NewVoices(v.genesis, then, last).Suffice(a.Askers) {
+	enough, err := v.sufficeUnder(last, a.Askers)
+	if err == nil && !enough {
 		return fmt.Errorf("its askers are too few under roster %d, which took effect before their requests expired", last.Version)
 	}
 	return err
+}
+
+func (v Verifier) sufficeUnder(r *roster.Roster, askers []clearing.Asker) (bool, error) {
+	then, err := v.Present.From(r)
+	return err == nil && clearing.NewVoices(v.genesis, then, r).Suffice(askers), err
 }

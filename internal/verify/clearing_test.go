@@ -79,6 +79,20 @@ func TestAThirdCannotMakeUpAClearingFromWhenTheyWereMore(t *testing.T) {
 	}
 }
 
+// Version 2, which has the same five members, has yet to reach the two who ask.
+func TestALateVersionVoidsNoClearing(t *testing.T) {
+	w, key := rulestest.NewWith(sig.NewEd25519(), 5), make([]byte, 20)
+	chain, now := rulestest.Must(roster.NewChain(w.Genesis, w.Network, w.Roster, w.Next(10).Roster)), w.Genesis.StartOf(30)
+	book := clearing.NewBook(clearing.NewVoices(w.Genesis, chain, w.Roster), now)
+	for id := range roster.ID(2) {
+		ask(w, book, id, key, now, time.Hour)
+	}
+	file := answer.ClearingCertificate(client.Standing{}, w.Network.ID, book.Account(string(key)))
+	if _, err := verify.New(w.Genesis, chain, now).File(rulestest.Must(json.Marshal(file))); err != nil {
+		t.Error(err)
+	}
+}
+
 // One request is made after the other has expired. Anybody can put their pleas in one file.
 func TestRequestsThatNeverMetClearNothing(t *testing.T) {
 	w, key := rulestest.NewWith(sig.NewEd25519(), 5), make([]byte, 20)

@@ -21,7 +21,8 @@ func (v Verifier) head(c client.HeadCertificate) (string, error) {
 func (v Verifier) witnessed(c client.HeadCertificate) (head rules.Update, words string, err error) {
 	made := time.UnixMilli(c.Head.TimeMS)
 	period := wire.Period{Version: c.Head.RosterVersion, Epoch: v.genesis.EpochAt(made)}
-	version, err := v.certifying(c.Network, period, nil)
+	voters := v.headVoters(period, c)
+	version, err := v.certifying(c.Network, period, voters)
 	if err != nil {
 		return head, "", err
 	}
@@ -31,7 +32,7 @@ func (v Verifier) witnessed(c client.HeadCertificate) (head rules.Update, words 
 	}
 	if next := v.rosters.Version(period.Version + 1); next != nil {
 		version.Later = []*roster.Roster{next}
-		if proposal.Jury != rules.ClosingHead && period.Epoch >= next.FromEpoch {
+		if proposal.Jury != rules.ClosingHead && period.Epoch >= next.FromEpoch && !v.hasHonestVoter(version, period.Epoch, voters) {
 			return head, "", fmt.Errorf("roster %d had replaced its witnesses by epoch %d", next.Version, period.Epoch)
 		}
 	}
@@ -50,4 +51,17 @@ func (v Verifier) witnessed(c client.HeadCertificate) (head rules.Update, words 
 	return head, fmt.Sprintf("%x is a %s head of %s, in epoch %d; %d of the %d witnesses, %d of them sound, signed that",
 		verified.Digest(), c.Head.Kind, made.UTC().Format(time.RFC3339), period.Epoch,
 		c.Head.Votes, len(witnesses.Jurors), head.Certificate.Count()), nil
+}
+
+// headVoters returns the witnesses that a certificate names, or none if its version is unknown. It checks no signature.
+func (v Verifier) headVoters(period wire.Period, c client.HeadCertificate) (voters []uint32) {
+	version, err := v.under(period.Version)
+	if err != nil {
+		return nil
+	}
+	votes := rules.Votes{Sound: rules.Certificate{Signers: c.Sound.Signers}, Unsound: rules.Certificate{Signers: c.Unsound.Signers}}
+	for _, id := range votes.All().Voters(version.Witnesses(period.Epoch)) {
+		voters = append(voters, uint32(id))
+	}
+	return voters
 }
