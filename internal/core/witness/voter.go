@@ -150,6 +150,8 @@ func (w *Witness) mayJudge(head rules.Proposal) bool {
 		return false
 	case head.Jury == rules.BareHead:
 		return true
+	case book.Truncated && !book.Verdict.SoundFor(head.Epoch): // With its vote, every member's would pass for all that was listed.
+		return false
 	}
 	anchor, anchored := book.Anchor(v.Roster, head.Epoch)
 	return anchored && (anchor == nil || book.NamesAnAnchor(head))

@@ -90,9 +90,6 @@ func wipeEveryMember(t *testing.T, first func(*world)) {
 
 // One of five is stopped. The rest list an item, crash, and lose the rings that had it.
 func TestMembersThatLostTheirRingsVouchForNobodyWhoWasAway(t *testing.T) {
-	if knownbug.Open(t, "Y68", `the one that was away denies it`) {
-		return
-	}
 	const away = 4
 	w := newTown(t, 5, time.Minute)
 	item, rest := w.claimAt(0), span(0, away)

@@ -154,7 +154,7 @@ func (l *Log) restore() error {
 			}
 		}
 	}
-	l.damaged = damaged
+	l.damaged, l.HadRing = damaged, len(pieces) > 0
 	return err
 }
 
