@@ -85,7 +85,7 @@ func (k *Keeper) firstKept() uint64 { return rules.Before(k.store.oldest, k.seat
 func (k *Keeper) Tick(now role.Moment, heard func(roster.ID) bool, alone bool) role.Output {
 	k.takeStored(now)
 	for _, p := range k.partners {
-		if now.Mono >= p.askAt && now.Connected && !now.ClockIsWrong && !k.retired(now) && heard(p.id) {
+		if now.Mono >= p.askAt && now.Connected && !now.ClockIsWrong && (!k.retired(now) || k.watches(now, p)) && heard(p.id) {
 			ask, _ := k.ask(now, p)
 			k.out.Send(ask)
 		}

@@ -51,6 +51,8 @@ type partner struct {
 	askAt, askedAt, answered, levelAt time.Duration
 	// satisfied says that it has at some time wanted nothing more of this peer.
 	satisfied bool
+	// mayLack says that its last page lacked the past, or that it has since asked as after a start.
+	mayLack bool
 }
 
 func (k *Keeper) partner(id roster.ID) *partner {
@@ -170,7 +172,7 @@ func (k *Keeper) Take(now role.Moment, from roster.ID, m wire.Message) (out []wi
 func (k *Keeper) answer(p *partner, in *wire.Reader) ([]wire.Message, params.Work) {
 	askedAt, run, since, salt := in.Uint64(), in.Uint64(), in.Uint64(), in.Uint64()
 	if run != k.store.run { // Its cursors are of another start.
-		since, in = 0, wire.NewReader(nil)
+		since, in, p.mayLack = 0, wire.NewReader(nil), true
 	}
 	p.satisfied = p.satisfied || since > 0 && !in.More()
 	var parts []byte
@@ -231,6 +233,7 @@ func (k *Keeper) takePage(now role.Moment, p *partner, in *wire.Reader) ([]wire.
 		p.cursors, p.due = map[uint64]int{}, nil
 	}
 	p.word, p.answered, p.run, p.since = word, askedAt, run, since
+	p.mayLack = word&hasPast == 0
 	if p.losses = nil; word&hasLosses != 0 {
 		p.losses = unpackLosses(in.Sized())
 	}
@@ -264,7 +267,7 @@ func (k *Keeper) takePage(now role.Moment, p *partner, in *wire.Reader) ([]wire.
 	}
 	if word&hasMore == 0 && len(p.settled(now)) == 0 {
 		untilSettled := k.seat.Rules.Genesis.StartOf(now.Epoch + 1).Sub(now.Wall)
-		if k.caughtUp {
+		if k.caughtUp && !k.watches(now, p) {
 			p.askAt = now.Mono + min(params.CompareEvery, untilSettled)
 		}
 	} else if rest := k.restAfter(now, reports, len(kept)); rest > 0 && !k.hurries(now) {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -56,16 +57,22 @@ func (k *Keeper) deal() deal {
 	return deal{string(k.seat.Rules.Roster.Seed), k.seat.Rules.Layout.Committees()}
 }
 
-// noteLoss takes the word of a keeper in some committee. It stops short of the next version, whose mates give that one a past again.
+// noteLoss takes the word of a keeper in some committee. The next version's mates give that one a past again, and its clock may be fast.
 func (k *Keeper) noteLoss(now role.Moment, committee int, word byte) {
 	l := loss{k.deal(), committee}
 	switch {
-	case l.committees <= rules.Keepers || k.succeededBy(now.Epoch+1):
-	case word&hasPast != 0:
-		k.store.setLoss(l, 0)
-	case word&(isWhole|firstStart) == isWhole:
+	case l.committees <= rules.Keepers || k.succeededBy(now.Epoch):
+	case word&(hasPast|isWhole|firstStart) == isWhole:
 		k.store.setLoss(l, now.Epoch)
+	case word&hasPast != 0 && !k.succeededBy(k.seat.Rules.Genesis.EpochAt(now.Wall.Add(2*clock.Skew))):
+		k.store.setLoss(l, 0)
 	}
+}
+
+// watches says whether a partner may yet tell of a loss, and so must be asked although the keeper has retired.
+func (k *Keeper) watches(now role.Moment, p *partner) bool {
+	mayTell := p.mayLack && p.committee != k.seat.Committee() && k.seat.Rules.Layout.Committees() > rules.Keepers
+	return mayTell && k.retired(now) && !k.succeededBy(now.Epoch)
 }
 
 // setLoss forgets a loss that was seen in epoch 0.

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -128,6 +129,32 @@ func TestLiarsWhoSayThatAllIsLostStopNoTally(t *testing.T) {
 		}
 		w.pass(time.Second)
 	}
+	if w.signers(1) != len(w.keepers(0)) {
+		t.Errorf("only %d sign", w.signers(1))
+	}
+}
+
+// wipeInTheLastEpoch stops some peers, and brings them back empty half an epoch before the next version.
+func (w *town) wipeInTheLastEpoch(ids []roster.ID) {
+	peers, first := lo.Map(ids, func(id roster.ID, _ int) int { return int(id) }), w.epoch()+3
+	w.stop(peers...)
+	w.net.Later = []*roster.Roster{w.net.Next(first).Roster}
+	w.pass(w.net.Genesis.StartOf(first).Sub(w.wall) - rulestest.Epoch/2)
+	w.wipe(peers...)
+	w.pass(rulestest.Epoch / 2)
+	w.change()
+	w.passEpochs(2)
+}
+
+func TestAVersionHidesNoLossOfKeepersThatAreBackInTheEpochBeforeIt(t *testing.T) {
+	w := townWithAReport(t, 72)
+	w.wipeInTheLastEpoch(slices.Concat(w.keepers(0), w.keepers(1)))
+	w.signers(1)
+}
+
+func TestWipesJustBeforeAVersionStopNoTallyIfNothingIsLost(t *testing.T) {
+	w := townWithAReport(t, 72)
+	w.wipeInTheLastEpoch(slices.Concat(w.keepers(0)[1:], w.keepers(1)[1:]))
 	if w.signers(1) != len(w.keepers(0)) {
 		t.Errorf("only %d sign", w.signers(1))
 	}
