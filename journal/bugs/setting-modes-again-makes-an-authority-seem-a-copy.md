@@ -16,3 +16,6 @@ An authority still waits if both happen while it is stopped: a `chown -R`, and a
 That is U36. Files that were moved aside and back, under a start script that gives `chown -R`, leave the same times, and to pass those risks a fork. So the wait stays.
 
 **Found by** a tester of the fix for R90.
+
+**A member has the same fault** where it has no memo, as a model that tested the fixes read in the code. `chown -R` leaves its mark just as a backup that was copied over it with `cp -p`, and to pass that risks a low count. No fix was tried.
+`mark.TestANewOwnerIsNoRestoreThoughThereIsNoMemo` is expected to fail.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/mark"
 )
@@ -82,5 +83,20 @@ func TestASnapshotIsNoticedUnlessTheMachineWasRebooted(t *testing.T) {
 	}
 	if t.Setenv(disk.MemoDirVariable, t.TempDir()); mark.Check(snapshot.Dir, log) != mark.Rebooted {
 		t.Errorf("after a reboot, found %d", mark.Check(snapshot.Dir, log))
+	}
+}
+
+// There is no memo after a reboot, nor at the upgrade from a release that kept none.
+func TestANewOwnerIsNoRestoreThoughThereIsNoMemo(t *testing.T) {
+	if knownbug.Open(t, "U36", `it is taken for a backup`) {
+		return
+	}
+	t.Setenv(disk.MemoDirVariable, t.TempDir())
+	k, log := mark.Keeper{Dir: t.TempDir()}, lengths{5: 100}
+	if err := errors.Join(k.Note(log, 6), exec.Command("sh", "-c", `sleep 0.02 && chown -R "$(id -u)" "$0"`, k.Dir).Run()); err != nil {
+		t.Fatal(err)
+	}
+	if t.Setenv(disk.MemoDirVariable, t.TempDir()); mark.Check(k.Dir, log) == mark.Restored {
+		t.Error("it is taken for a backup")
 	}
 }
