@@ -270,6 +270,9 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 
 | | Fixed |
 |---|---|
+| | [An announcement that was never served kept a node stale](bugs/an-unserved-announcement-kept-a-node-stale.md) |
+| F78 | [The milter deleted waiting mail before the node had synced it](bugs/the-milter-deleted-mail-before-the-node-had-synced-it.md) |
+| | [The outside checks did not know the lease (U38, U39): partly open](bugs/the-outside-checks-did-not-know-the-lease.md) |
 | Y70 | [A held listing hid a past one](bugs/a-held-listing-hides-a-past-one.md) |
 | A131, H9 | [After an outage, a tally names the version before](bugs/a-tally-names-the-version-before.md) |
 | W3 | [A backup from before the first run was trusted](bugs/a-backup-from-before-the-first-run-was-trusted.md) |
