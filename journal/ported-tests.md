@@ -165,5 +165,6 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | case `replaced` of `verify.TestHeads` (J63) | replaced witnesses sign no head | Its 23 signers were all still members, so it demanded the bug. In `TestWitnessesThatWereReplacedSignNoHead` they are just a third of the next roster | read: yes; the old case was the true head of J63. The new one has both refusals, at the largest number of signers that may all lie |
 | every other test that has changed since 32c8f12 | as named | They gain cases, or follow new names and signatures | read: yes. None that passed has been marked as a known bug, and no mark has been widened |
 | `TestOverloadedMachinesGoOnListing`; `TestACorpusIsMarkedAsReplaySays` | a rate of listings; that `replay` predicts marks | The first counts certificates, with the same floors. The second keeps true distances of up to 10.5 s, and not 3. | read: yes. The first takes the slowest peer, and only the burst's items. The second is **easier** than it was, but never puts copies further apart than they really came |
-| `TestOverloadedMachinesGoOnListing`; `TestACorpusIsMarkedAsReplaySays` | a rate of listings; that `replay` predicts marks | The first counts certificates, with the same floors. The second keeps true distances of up to 10.5 s, and not 3. | |
-| the stand-ins of a slice (`slice.prove`) | that items of other committees are listed | Only the home proved them. Quicker heads changed the draws of `TestASliceListsDrawnClaims`, and five liars of nine then buried one. The twin now joins each retry, as a real one would. The target's item then took 18.8 s to certify, so a slice also goes on for a lease more while one is owed | |
+| the stand-ins of a slice (`slice.prove`) | that items of other committees are listed | Only the home proved them. Quicker heads changed the draws of `TestASliceListsDrawnClaims`, and five liars of nine then buried one. The twin now joins each retry, as a real one would. The target's item then took 18.8 s to certify, so a slice also goes on for a lease more while one is owed | read: the model is truer, but **easier,** and was changed after a failure. A real twin's proving is left to the ambushes. The added lease gives a jury no more time. The 18.8 s is not explained |
+| `mail`: the filters' tests, `TestThePortsAnswerFromMemory`, `TestANewsletterIsClearedEverywhereDespiteLiarsAndFaults` | as named | They run with the default window too | read: yes; with no window they ask for what they did |
+| every other test that has changed since 32c8f12 | as named | They gain cases, or follow new names and signatures | read: yes. None that passed has been marked as a known bug, and no mark has been widened |
