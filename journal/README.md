@@ -204,13 +204,11 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | Y20, Y21 | [Mail from a very long cut was tallied, but listed nothing](bugs/mail-from-a-very-long-cut-listed-nothing.md) |
 | U19, U45 | [One sound witness too few leaves peers stale](bugs/one-sound-witness-too-few.md) |
 | Y69 | [A roster version hides a loss that nobody has yet seen](bugs/a-version-hides-a-loss-that-nobody-has-seen.md) |
-| Y68 | [Members that lost their rings vouch for others' denials](bugs/members-without-rings-vouch-for-others.md) |
 | K3, K40 | [A claim was confirmed before it had a date](bugs/a-claim-was-confirmed-without-a-date.md) |
 | Y40 | [Copies that met within the window are not listed if a cut outlasts the first](bugs/a-cut-outlasts-the-first-copies.md) |
 | U130, part of U13 | [A Pyzor digest gives a short code away](bugs/a-digest-gives-a-short-code-away.md) |
 | F49 | [A fingerprint clears no Pyzor digest](bugs/a-fingerprint-clears-no-digest.md) |
 | Y41 | [A further stamped copy does not list an item again](bugs/a-further-copy-lists-nothing.md) |
-| J63 | [A late version voids certificates of heads and clearings](bugs/a-late-version-voids-heads-and-clearings.md) |
 | H16 | [A new roster version hid the loss of reports](bugs/a-new-version-hid-a-loss.md) |
 | F57 | [Exim's cutthrough passes a forged header](bugs/exims-cutthrough-passes-a-forged-header.md) |
 | U7, U14, U15, U16, U32 | [Floods that were known only by reading, or from early protocols](bugs/floods-that-were-only-read.md) |
@@ -270,6 +268,8 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 
 | | Fixed |
 |---|---|
+| Y68 | [Members that lost their rings vouch for others' denials](bugs/members-without-rings-vouch-for-others.md) |
+| J63 | [A late version voids certificates of heads and clearings](bugs/a-late-version-voids-heads-and-clearings.md) |
 | | [An announcement that was never served kept a node stale](bugs/an-unserved-announcement-kept-a-node-stale.md) |
 | F78 | [The milter deleted waiting mail before the node had synced it](bugs/the-milter-deleted-mail-before-the-node-had-synced-it.md) |
 | | [The outside checks did not know the lease (U38, U39): partly open](bugs/the-outside-checks-did-not-know-the-lease.md) |

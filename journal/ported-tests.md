@@ -161,9 +161,7 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | the marked tests of F24, F27, X7, M120, M160, B3, H16, O2, Q4 and V6 | as named | What is fixed has lost its mark, and what is left has a marked test | read: yes; every old case is in one or the other |
 | `mail.TestMailFromOneEximToAnotherIsJudgedOnce` | as named | The backup has a host name of its own. With one name the two pass for one server, which since F70 lends one recipient's verdict to no other | read: yes for real hosts; the old set-up could not be told from that forgery |
 | the outside check's `split_holders`; `ambush.TestPeersCutOffBehindLiarsWhoVoteOnBothSidesDenyNoListedItem` | as named | The first waits up to 10 s for the tally of its set-up. The second gains a case in which heartbeats cross, as a new doubt had hidden its planted bug | read: yes; every answer is still judged, and the old case stays |
-| case `replaced` of `verify.TestHeads` (J63) | replaced witnesses sign no head | Its 23 signers were all still members, so it demanded the bug. In `TestWitnessesThatWereReplacedSignNoHead` they are just a third of the next roster | not yet read |
 | case `replaced` of `verify.TestHeads` (J63) | replaced witnesses sign no head | Its 23 signers were all still members, so it demanded the bug. In `TestWitnessesThatWereReplacedSignNoHead` they are just a third of the next roster | read: yes; the old case was the true head of J63. The new one has both refusals, at the largest number of signers that may all lie |
-| every other test that has changed since 32c8f12 | as named | They gain cases, or follow new names and signatures | read: yes. None that passed has been marked as a known bug, and no mark has been widened |
 | `TestOverloadedMachinesGoOnListing`; `TestACorpusIsMarkedAsReplaySays` | a rate of listings; that `replay` predicts marks | The first counts certificates, with the same floors. The second keeps true distances of up to 10.5 s, and not 3. | read: yes. The first takes the slowest peer, and only the burst's items. The second is **easier** than it was, but never puts copies further apart than they really came |
 | the stand-ins of a slice (`slice.prove`) | that items of other committees are listed | Only the home proved them. Quicker heads changed the draws of `TestASliceListsDrawnClaims`, and five liars of nine then buried one. The twin now joins each retry, as a real one would. The target's item then took 18.8 s to certify, so a slice also goes on for a lease more while one is owed | read: the model is truer, but **easier,** and was changed after a failure. A real twin's proving is left to the ambushes. The added lease gives a jury no more time. The 18.8 s is not explained |
 | `mail`: the filters' tests, `TestThePortsAnswerFromMemory`, `TestANewsletterIsClearedEverywhereDespiteLiarsAndFaults` | as named | They run with the default window too | read: yes; with no window they ask for what they did |
