@@ -65,7 +65,7 @@ func (p *Peer) holdsUp(light bool) bool {
 	t, limit := p.ownTerm(), params.RefuseBehind(p.cfg.Genesis.Epoch)
 	if !p.now.Crowded { // Full lines get over a short cut by themselves.
 		limit += p.now.Slow(params.Heartbeat)
-	} else if p.refusals.passingRate*params.PressedFor.Seconds() >= 1 { // Light mail must be in time meanwhile.
+	} else if p.refusals.passingRate*params.PressedFor.Seconds() >= 1 && !p.endsBurst() { // Light mail must be in time meanwhile.
 		limit = limit * 9 / 20
 	}
 	return t.seated() && (t.prover.Outruns(p.now) || !light && t.prover.Swamped(p.now, limit))

@@ -43,8 +43,20 @@ func (p *Peer) roomFor(keys []uint64, all, waiting int) int {
 
 // catchesUp says whether the peer has only just had a dip of its own pace, and can still send so many reports while the other holders' copies count with them.
 func (p *Peer) catchesUp(reports int) bool {
-	r, pace, epoch := &p.refusals, p.now.Pace.PerSecond(), p.cfg.Genesis.Epoch
-	return r.dipped && p.now.Mono < r.since+epoch && pace >= params.MailPerSecond && float64(reports) <= pace*params.LongestBatch(epoch).Seconds()
+	pace, epoch := p.now.Pace.PerSecond(), p.cfg.Genesis.Epoch
+	return p.justDipped() && pace >= params.MailPerSecond && float64(reports) <= pace*params.LongestBatch(epoch).Seconds()
+}
+
+// endsBurst says whether new mail is light again, and all that such a dip has left with the relay can be sent in time.
+// Other holders took their copies, which will not wait for light mail.
+func (p *Peer) endsBurst() bool {
+	r := &p.refusals
+	return p.justDipped() && r.newMail.Tokens(p.now.Mono) >= 0 &&
+		float64(p.unsent()+r.line.Len()) <= p.capacity()*params.LongestWait(p.cfg.Genesis.Epoch).Seconds()
+}
+
+func (p *Peer) justDipped() bool {
+	return p.refusals.dipped && p.now.Mono < p.refusals.since+p.cfg.Genesis.Epoch
 }
 
 // owesFirst says whether all of the pace is for late mail that the peer has confirmed. New mail that is light shares it, unless the peer is stale meanwhile.
