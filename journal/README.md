@@ -293,6 +293,8 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | N17 | [Remembered listings were lost in a crash](bugs/crash-forgets-listings.md) |
 | P11 | [A node denied listed items as it woke from a pause](bugs/a-node-denied-listings-as-it-woke.md) |
 | Y66 | [An entry that was never shown paid its debt](bugs/a-held-entry-paid-a-debt.md) |
+| Y66 | [The change feed showed entries that lapsed while held](bugs/the-feed-showed-held-entries.md) |
+| L132 | [Light mail kept the end of a burst out](bugs/light-mail-kept-the-end-of-a-burst-out.md) |
 | Y60 | [A certificate was denied while a later entry was held](bugs/a-certificate-was-denied-while-a-later-entry-was-held.md) |
 | F41, F43, F72 | [A clearing's width was counted apart from its askers](bugs/a-clearings-width-was-counted-apart.md) |
 | Y43 | [A clock that was set late lost claims](bugs/a-clock-that-was-set-late-lost-claims.md) |

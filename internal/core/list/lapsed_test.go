@@ -68,3 +68,15 @@ func TestWhatHasLapsedOutlastsRestartsAndTheLogsFiles(t *testing.T) {
 		t.Errorf("it has %d notes, in %d records", notes, len(log))
 	}
 }
+
+func TestWhatLapsesWhileHeldIsRememberedButShownToNoClient(t *testing.T) {
+	l, held := New(), Entry{Item: rulestest.Item(1), Count: 4, CountedIn: 1}
+	l.Hold(held)
+	l.Expire(2)
+	if changes, next, _ := l.Changes(0, 10); len(changes) > 0 || next != l.Cursor() || l.Len() != 0 {
+		t.Errorf("clients are given %v up to %d of %d, and %d items are listed", changes, next, l.Cursor(), l.Len())
+	}
+	if changes, _, _ := l.ChangesToRemember(0, 10); !slices.Equal(changes, []Entry{held}) {
+		t.Errorf("the memory is given %v", changes)
+	}
+}

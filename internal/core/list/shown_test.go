@@ -36,12 +36,3 @@ func TestAnEntryIsHeldIfThoseThatAreShownExpireNext(t *testing.T) {
 		t.Errorf("it is %+v (%q)", e, why)
 	}
 }
-
-func TestAnEntryThatExpiresWhileHeldIsAmongTheChanges(t *testing.T) {
-	l := list.New()
-	l.Hold(entry(1, 4, 2))
-	l.Expire(3)
-	if got, _, _ := l.Changes(0, 9); len(got) != 2 || got[0] != entry(1, 4, 2) || got[1].Count > 0 || l.Len() > 0 {
-		t.Errorf("the changes are %v", got)
-	}
-}

@@ -29,7 +29,7 @@ func (in *Inlet) EndsAnother(item evidence.Item) bool {
 	e := &in.endings
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	changes, next, ok := in.node.List().Changes(e.cursor, math.MaxInt)
+	changes, next, ok := in.node.List().ChangesToRemember(e.cursor, math.MaxInt)
 	if e.cursor = next; !ok || !e.begun {
 		e.begun, changes = true, in.node.List().Page("", math.MaxInt)
 	}

@@ -24,7 +24,7 @@ const maxWaiting = 1 << 16
 
 // List is what a store needs of a [list.List].
 type List interface {
-	Changes(cursor uint64, limit int) (changes []list.Entry, next uint64, ok bool)
+	ChangesToRemember(cursor uint64, limit int) (changes []list.Entry, next uint64, ok bool)
 	Counted(yield func(list.Entry) bool)
 	Withdrawn(item evidence.Item) bool
 	Lookup(item evidence.Item) (list.Entry, bool)
@@ -133,7 +133,7 @@ type follower struct {
 // take is called with mu held. Changes are taken even while stale: the list does not keep them, and they may be expiring.
 func (f *follower) take() {
 	f.oldest = f.list.Oldest()
-	changes, next, ok := f.list.Changes(f.cursor, math.MaxInt)
+	changes, next, ok := f.list.ChangesToRemember(f.cursor, math.MaxInt)
 	if f.cursor = next; !ok {
 		f.missed++
 	}
