@@ -54,7 +54,9 @@ func (hs *hardship) needStaleJustWhileBehind(t *testing.T, h *history.History) {
 	waits, overdue := hs.waits(h), params.Overdue(h.Header.Epoch)
 	waits = slices.DeleteFunc(waits, func(w check.Span) bool { return w.To-w.From < overdue })
 	var inTime, stale, behind, current float64
-	for _, l := range h.Lists {
+	// After the watch, the audit restarts, wipes and cuts off peers, which must then be stale.
+	watched := slices.DeleteFunc(slices.Clone(h.Lists), func(l history.List) bool { return l.Received > h.Watched })
+	for _, l := range watched {
 		near, past := 0, 0
 		for _, w := range waits {
 			if w.From+overdue <= l.Received && l.Received < w.To+params.Fresh {
@@ -80,7 +82,7 @@ func (hs *hardship) needStaleJustWhileBehind(t *testing.T, h *history.History) {
 	if stale > 0.05*inTime || current > 0.05*behind {
 		t.Error("that is over a twentieth")
 	}
-	needCases(t, "answers while counts were in time", int(inTime), len(h.Lists)/3)
+	needCases(t, "answers while counts were in time", int(inTime), len(watched)/3)
 }
 
 // Five relays of eleven share more campaigns than their one core can list.
