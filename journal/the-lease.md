@@ -22,6 +22,14 @@ We did not build a short cut for when every member has the entry. Followers deny
 
 ## Costs
 
+`siege --nodes 400 --epochs 2 --seed 9611` ran on real processes, with the two commits in turn on a quiet machine. No run broke a promise, and the stale share was 0 in all. The later commit has the rest of protocol 7 too.
+
+| | 32c8f12 | 65fdefc |
+|---|--:|--:|
+| time to flag, median, s | 0.89, 0.77, 0.76 | 8.72, 8.62, 8.45 |
+| time to flag, p99, s | 2.5, 1.9, 1.3 | 9.9, 9.7, 9.7 |
+| an honest peer's CPU, % | 3.38, 2.71, 2.71 | 3.09, 2.93, 2.77 |
+
 - Every listing is 5 to 8 s later, and its item is `stale` meanwhile. At epochs of 10 s that is a quarter of promise 1's deadline, and under 4 s it is all of it.
 - Nothing new is shown while no majority of the witnesses votes.
 - An update with entries has a new kind of record in the log. Earlier releases' records are shown at once, as they were.

@@ -12,4 +12,4 @@
 
 **Tests.** That one, and `TestWhatLapsesWhileHeldIsRememberedButShownToNoClient` (`internal/core/list`).
 
-**Cost.** With this fix too that test fails, at 5.3%.
+**Cost.** With this fix too `TestAFullMachineStaysCurrent` failed, at 5.3%, and we did not explain the rise. It counted the audit's own faults, and [was replaced](../ported-tests.md). Before the audit, 2.3% are stale.
