@@ -1,7 +1,6 @@
 package window
 
 import (
-	"maps"
 	"time"
 
 	"github.com/samber/lo"
@@ -52,20 +51,30 @@ func (k *Keeper) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
 // inheritPast ends the doubt of a keeper that had lost its reports, once it has all those of a mate that has not, or of every other partner.
 // Any partner will do for a newcomer, whose mates may all be new.
 func (k *Keeper) inheritPast(now role.Moment) {
-	if !k.caughtUp || k.store.lostIn == 0 {
+	s, version := k.store, k.seat.Rules.Roster.Version
+	if !k.caughtUp || s.lostIn == 0 && s.pastFrom <= version {
 		return
 	}
 	gave := func(p *partner) bool { return p.word&(hasPast|hasMore) == hasPast && len(p.settled(now)) == 0 }
 	mates, others := k.partners[:len(k.seat.Router.Mates)], k.partners[len(k.seat.Router.Mates):]
 	if previous := k.seat.Rules.Previous; previous != nil && k.seat.Self >= previous.NextID {
 		mates = k.partners
-	} else if now.Epoch < k.seat.Rules.Roster.FromEpoch { // These mates have the past of other items than it still signs for.
-		return
 	}
-	if lo.SomeBy(mates, gave) || len(others) > 0 && lo.EveryBy(others, gave) || k.store.hasPast(k.store.oldest) {
-		k.store.MarkWhole()
-		maps.Copy(k.store.losses, k.believed)
+	switch {
+	case k.hasPast(s.oldest): // All that it had lost has expired.
+		s.MarkWhole()
+	case lo.SomeBy(mates, gave):
+		s.inherit(version, k.believed)
+	case len(others) > 0 && lo.EveryBy(others, gave):
+		theirs := k.poll(others).most(now)
+		if s.inherit(version, theirs); now.Epoch > k.seat.Rules.Roster.FromEpoch { // By now they name the elders that they have not heard.
+			k.hearAllBut(theirs)
+		}
 	}
+}
+
+func (k *Keeper) hasPast(epoch uint64) bool {
+	return k.store.hasPast(k.seat.Rules.Roster.Version, epoch)
 }
 
 // HasAll says whether the keeper has all of an item's saved reports that count in an epoch, but for those that are still fresh.
@@ -74,7 +83,7 @@ func (k *Keeper) HasAll(item evidence.Item, epoch uint64) bool {
 	if k.lostEarlier(item, epoch) {
 		return false
 	}
-	if k.store.hasPast(epoch) {
+	if k.hasPast(epoch) {
 		return true
 	}
 	twin := int(k.keepersOf(item)[1])

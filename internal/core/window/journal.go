@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/network/genesis"
@@ -27,8 +29,8 @@ const (
 )
 
 const (
-	// noVersion stands before lostIn, which either note has in the way of levelIn.
-	noVersion = 0
+	// These stand before lostIn, pastFrom and eldersOf, which either note has in the way of levelIn.
+	noVersion, pastFromKey, eldersOfKey = 0, math.MaxInt64, math.MaxInt64 - 1
 	// blank is the lostIn of a peer that has lost its reports, or never had any, until it has caught up.
 	blank = math.MaxInt64
 )
@@ -49,6 +51,10 @@ type journal struct {
 	outdated bool
 	// lostIn is the last epoch whose reports the peer may have lost, if it has since met only keepers that had lost them too. Otherwise it is 0.
 	lostIn uint64
+	// pastFrom is the version whose keepers gave the peer the past, if it had lost that. It still lacks what it kept under earlier ones.
+	pastFrom uint64
+	// eldersOf is the last version whose unheard elders are among the losses.
+	eldersOf uint64
 	// levelIn has, by version, the last epoch in which its keeper was level with enough partners.
 	levelIn map[uint64]uint64
 	losses  losses
@@ -79,7 +85,8 @@ func (s *Store) Replay(m wire.Message) {
 		if s.lostIn, noted = s.levelIn[noVersion]; !noted && !s.whole {
 			s.lostIn = blank
 		}
-		delete(s.levelIn, noVersion)
+		s.pastFrom, s.eldersOf = s.levelIn[pastFromKey], s.levelIn[eldersOfKey]
+		s.levelIn = lo.OmitByKeys(s.levelIn, []uint64{noVersion, pastFromKey, eldersOfKey})
 	}
 	reports, _ := evidence.Unpack(in.Rest()) // The log has checked that these are the bytes that it was given.
 	for _, report := range reports {
@@ -119,22 +126,38 @@ func (s *Store) MarkWhole() { s.improve(true, 0) }
 // MarkNew is for a peer whose log was empty because its network is new.
 func (s *Store) MarkNew() { s.improve(s.whole, 0) }
 
-// improve has the change noted once all that led to it is on disk.
+// inherit is for a peer that has been given the past under a version, by keepers that know of some losses.
+func (s *Store) inherit(version uint64, known losses) {
+	s.whole, s.lostIn, s.pastFrom = true, 0, version
+	maps.Copy(s.losses, known)
+	s.noteOnceSafe()
+}
+
 func (s *Store) improve(whole bool, lostIn uint64) {
 	if whole != s.whole || lostIn != s.lostIn {
-		s.whole, s.lostIn, s.wholeAt, s.outdated = whole, lostIn, s.disk.Appended(), true
+		s.whole, s.lostIn = whole, lostIn
+		s.noteOnceSafe()
 	}
 }
 
-// hasPast says whether no report that counts in an epoch is known to be lost.
-func (s *Store) hasPast(epoch uint64) bool { return s.lostIn == 0 || s.lostIn+s.reach < epoch }
+// noteOnceSafe has a change noted once all that led to it is on disk.
+func (s *Store) noteOnceSafe() { s.wholeAt, s.outdated = s.disk.Appended(), true }
+
+// hasPast says whether no report that counts in an epoch, and that the peer keeps under a version, is known to be lost.
+func (s *Store) hasPast(version, epoch uint64) bool {
+	return s.lostIn == 0 && s.pastFrom <= version || s.lostIn != 0 && s.lostIn+s.reach < epoch
+}
 
 func (s *Store) note(file uint64) {
 	form := byte(lostForm)
 	if s.whole {
 		form = wholeForm
 	}
-	if s.write(form, file, nil, append(s.levels(), noVersion, s.lostIn)...) {
+	numbers := append(s.levels(), noVersion, s.lostIn)
+	if s.pastFrom > 1 || s.eldersOf > 0 {
+		numbers = append(numbers, pastFromKey, s.pastFrom, eldersOfKey, s.eldersOf)
+	}
+	if s.write(form, file, nil, numbers...) {
 		s.notedIn, s.outdated = file, false
 	}
 	if len(s.losses) > 0 {

@@ -46,7 +46,9 @@ type Keeper struct {
 	roundAt          time.Duration
 	roundIn, levelIn uint64
 	shedding         place
-	believed         losses // under other versions
+	heard            func(roster.ID) bool
+	elders           elders
+	believed         losses // from before those
 	unweighed        bool   // a page has come since
 	// Refused counts the reports for which there was no room.
 	Refused uint64
@@ -75,6 +77,7 @@ func NewKeeper(seat role.Seat, s *Store, m Member, random *rand.Rand, now role.M
 			}
 		}
 	}
+	k.elders, k.heard = k.newElders(now), func(roster.ID) bool { return false }
 	return k
 }
 
@@ -83,14 +86,17 @@ func (k *Keeper) firstKept() uint64 { return rules.Before(k.store.oldest, k.seat
 
 // Tick does what is due. alone says that the peer serves no other version.
 func (k *Keeper) Tick(now role.Moment, heard func(roster.ID) bool, alone bool) role.Output {
+	k.heard = heard
+	k.recallElders()
 	k.takeStored(now)
 	for _, p := range k.partners {
-		if now.Mono >= p.askAt && now.Connected && !now.ClockIsWrong && (!k.retired(now) || k.watches(now, p)) && heard(p.id) {
+		if now.Mono >= p.askAt && now.Connected && !now.ClockIsWrong && !k.retired(now) && heard(p.id) {
 			ask, _ := k.ask(now, p)
 			k.out.Send(ask)
 		}
 	}
-	k.weighLosses(now)
+	k.tendElders(now)
+	k.weighLosses(now, alone)
 	k.judgeCatchUp(now, heard)
 	if alone && k.seat.Rules.Layout.Committees() > rules.Keepers {
 		k.shed(now)
@@ -108,7 +114,7 @@ func (k *Keeper) Tick(now role.Moment, heard func(roster.ID) bool, alone bool) r
 
 // retired says that the next version's keeper does the asking now.
 func (k *Keeper) retired(now role.Moment) bool {
-	return k.caughtUp && k.succeededBy(now.Epoch+1)
+	return k.caughtUp && k.hasPast(k.store.oldest) && len(k.elders.unheard) == 0 && k.succeededBy(now.Epoch+1)
 }
 
 func (k *Keeper) succeededBy(epoch uint64) bool {

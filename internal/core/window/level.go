@@ -51,13 +51,13 @@ type partner struct {
 	askAt, askedAt, answered, levelAt time.Duration
 	// satisfied says that it has at some time wanted nothing more of this peer.
 	satisfied bool
-	// mayLack says that its last page lacked the past, or that it has since asked as after a start.
-	mayLack bool
 }
 
 func (k *Keeper) partner(id roster.ID) *partner {
 	return lo.FindOrElse(k.partners, nil, func(p *partner) bool { return p.id == id })
 }
+
+func (k *Keeper) isMate(p *partner) bool { return p.committee == k.seat.Committee() }
 
 // settled returns the epochs that are due, but for those whose reports are still fresh. Those are on their way to the member.
 func (p *partner) settled(now role.Moment) []uint64 {
@@ -157,6 +157,7 @@ func (k *Keeper) message(to *partner, body []byte) wire.Message {
 
 // Take takes a wire.Window from a neighbour, and returns what it calls for, and its work.
 func (k *Keeper) Take(now role.Moment, from roster.ID, m wire.Message) (out []wire.Message, work params.Work) {
+	k.recallElders()
 	in, p := wire.NewReader(m.Body), k.partner(from)
 	switch form := in.Byte(); {
 	case p == nil || m.Routed:
@@ -172,7 +173,7 @@ func (k *Keeper) Take(now role.Moment, from roster.ID, m wire.Message) (out []wi
 func (k *Keeper) answer(p *partner, in *wire.Reader) ([]wire.Message, params.Work) {
 	askedAt, run, since, salt := in.Uint64(), in.Uint64(), in.Uint64(), in.Uint64()
 	if run != k.store.run { // Its cursors are of another start.
-		since, in, p.mayLack = 0, wire.NewReader(nil), true
+		since, in = 0, wire.NewReader(nil)
 	}
 	p.satisfied = p.satisfied || since > 0 && !in.More()
 	var parts []byte
@@ -197,8 +198,8 @@ func (k *Keeper) answer(p *partner, in *wire.Reader) ([]wire.Message, params.Wor
 	if len(changed) > pageChanges {
 		changed, word = changed[:pageChanges], word|hasMore
 	}
-	if len(k.store.losses) > 0 && p.committee == k.seat.Committee() {
-		parts, word = append(wire.AppendSized(nil, k.store.losses.pack()), parts...), word|hasLosses
+	if named := k.lossesFor(p); len(named) > 0 {
+		parts, word = append(wire.AppendSized(nil, named.pack()), parts...), word|hasLosses
 	}
 	for _, on := range changed {
 		parts, since = appendNumbers(parts, on.epoch, 0, uint64(len(on.entries)), 0), on.change
@@ -211,7 +212,7 @@ func (k *Keeper) word() (word byte) {
 	if k.store.whole {
 		word |= isWhole
 	}
-	if k.store.hasPast(k.store.oldest) {
+	if k.hasPast(k.store.oldest) {
 		word |= hasPast
 	}
 	if k.store.FirstStart {
@@ -233,12 +234,8 @@ func (k *Keeper) takePage(now role.Moment, p *partner, in *wire.Reader) ([]wire.
 		p.cursors, p.due = map[uint64]int{}, nil
 	}
 	p.word, p.answered, p.run, p.since = word, askedAt, run, since
-	p.mayLack = word&hasPast == 0
 	if p.losses = nil; word&hasLosses != 0 {
 		p.losses = unpackLosses(in.Sized())
-	}
-	if p.committee != k.seat.Committee() {
-		k.noteLoss(now, p.committee, word)
 	}
 	k.unweighed = true
 	var reports []evidence.Report
@@ -264,10 +261,11 @@ func (k *Keeper) takePage(now role.Moment, p *partner, in *wire.Reader) ([]wire.
 	}
 	if word&hasMore == 0 && len(k.owed(now, p)) == 0 {
 		p.levelAt = askedAt
+		k.hearPartner(now, p)
 	}
 	if word&hasMore == 0 && len(p.settled(now)) == 0 {
 		untilSettled := k.seat.Rules.Genesis.StartOf(now.Epoch + 1).Sub(now.Wall)
-		if k.caughtUp && !k.watches(now, p) {
+		if k.caughtUp && !k.awaitsElders(now, p) {
 			p.askAt = now.Mono + min(params.CompareEvery, untilSettled)
 		}
 	} else if rest := k.restAfter(now, reports, len(kept)); rest > 0 && !k.hurries(now) {

@@ -1,15 +1,17 @@
 package window
 
-// A committee that lacks the past knows it, but the next roster version scatters its members, and gives its items to keepers that have lost nothing.
-// So every keeper notes which committees lack it, and mates pool their notes. Those of earlier versions last while most of a committee have them.
+// A loss is an elder that was never heard from. Later versions give its items to yet other keepers, which have lost nothing.
+// So mates pool the losses that they know of, and those last while most of a committee have them.
 
 import (
 	"cmp"
 	"maps"
 	"slices"
 
-	"tallyfold.org/tallyfold/internal/clock"
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -24,13 +26,13 @@ type deal struct {
 	committees int
 }
 
-// A loss is a committee that lacked the past.
+// A loss is a committee whose reports may not have been handed over.
 type loss struct {
 	deal
 	committee int
 }
 
-// losses has the last epoch in which each was seen.
+// losses has the last epoch of each one's missing reports.
 type losses map[loss]uint64
 
 func (ls losses) pack() (b []byte) {
@@ -53,85 +55,102 @@ func unpackLosses(b []byte) losses {
 	return ls
 }
 
-func (k *Keeper) deal() deal {
-	return deal{string(k.seat.Rules.Roster.Seed), k.seat.Rules.Layout.Committees()}
-}
-
-// noteLoss takes the word of a keeper in some committee. The next version's mates give that one a past again, and its clock may be fast.
-func (k *Keeper) noteLoss(now role.Moment, committee int, word byte) {
-	l := loss{k.deal(), committee}
-	switch {
-	case l.committees <= rules.Keepers || k.succeededBy(now.Epoch):
-	case word&(hasPast|isWhole|firstStart) == isWhole:
-		k.store.setLoss(l, now.Epoch)
-	case word&hasPast != 0 && !k.succeededBy(k.seat.Rules.Genesis.EpochAt(now.Wall.Add(2*clock.Skew))):
-		k.store.setLoss(l, 0)
-	}
-}
-
-// watches says whether a partner may yet tell of a loss, and so must be asked although the keeper has retired.
-func (k *Keeper) watches(now role.Moment, p *partner) bool {
-	mayTell := p.mayLack && p.committee != k.seat.Committee() && k.seat.Rules.Layout.Committees() > rules.Keepers
-	return mayTell && k.retired(now) && !k.succeededBy(now.Epoch)
-}
-
-// setLoss forgets a loss that was seen in epoch 0.
-func (s *Store) setLoss(l loss, seenIn uint64) {
-	s.outdated = s.outdated || (s.losses[l] == 0) != (seenIn == 0)
-	if s.losses[l] = seenIn; seenIn == 0 {
-		delete(s.losses, l)
-	}
-}
-
-// weighLosses believes what most of those who have answered do, and keeps or forgets what most of its committee do.
-func (k *Keeper) weighLosses(now role.Moment) {
-	if !k.unweighed {
-		return
-	}
-	k.unweighed = false
-	k.noteLoss(now, k.seat.Committee(), k.word())
-	named, answered := map[loss][]uint64{}, 0
-	hear := func(word byte, ls losses) {
-		if word&hasPast != 0 || len(ls) > 0 { // An empty disk knows of none.
-			answered++
-		}
-		for l, seenIn := range ls {
-			named[l] = append(named[l], seenIn)
-		}
-	}
-	hear(k.word(), k.store.losses)
-	for _, p := range k.partners[:len(k.seat.Router.Mates)] {
-		hear(p.word, p.losses)
-	}
-	k.believed = losses{}
-	majority, present := k.seat.Rules.Layout.Majority(k.seat.Committee()), k.deal()
-	for l, epochs := range named {
-		slices.Sort(epochs)
-		seenIn := min(epochs[len(epochs)/2], now.Epoch)
-		if l.deal == present {
-			continue
-		}
-		if 2*len(epochs) > answered {
-			k.believed[l] = seenIn
-		}
-		switch {
-		case !k.inForce(now):
-		case answered-len(epochs) >= majority || seenIn+k.store.reach < k.store.oldest:
-			k.store.setLoss(l, 0)
-		case len(epochs) >= majority && k.store.losses[l] == 0:
-			k.store.setLoss(l, seenIn)
-		}
-	}
-}
-
-// lostEarlier says whether an item's home and twin under another version both lacked reports that count in an epoch.
-func (k *Keeper) lostEarlier(item evidence.Item, epoch uint64) bool {
-	for l, seenIn := range k.believed {
-		assigned := rules.AssignBy([]byte(l.seed), l.committees, 1, item)
-		twinSeenIn, both := k.believed[loss{l.deal, assigned.Committee(1)}]
-		if both && assigned.Home == l.committee && min(seenIn, twinSeenIn)+k.store.reach >= epoch {
+// cover says whether an item's home and twin under some version both lack reports from an epoch on, and neither is excused.
+func (ls losses) cover(item evidence.Item, from uint64, excused func(loss) bool) bool {
+	for home, last := range ls {
+		assigned := rules.AssignBy([]byte(home.seed), home.committees, 1, item)
+		twin := loss{home.deal, assigned.Committee(1)}
+		if assigned.Home == home.committee && min(last, ls[twin]) >= max(1, from) && !excused(home) && !excused(twin) {
 			return true
 		}
 	}
 	return false
+}
+
+// lostEarlier says whether the keepers of an earlier version may have lost reports of an item that count in an epoch.
+func (k *Keeper) lostEarlier(item evidence.Item, epoch uint64) bool {
+	from := rules.Before(epoch, k.store.reach)
+	return k.elders.unheard.cover(item, from, k.isHandingOver) || k.believed.cover(item, from, k.isHandingOver)
+}
+
+// setLoss forgets a loss whose last epoch is 0.
+func (s *Store) setLoss(l loss, last uint64) {
+	if s.losses[l] != last {
+		s.noteOnceSafe()
+	}
+	if s.losses[l] = last; last == 0 {
+		delete(s.losses, l)
+	}
+}
+
+func (s *Store) isOver(_ loss, last uint64) bool { return last+s.reach < s.oldest }
+
+// lossesFor returns those that a page names. Only a mate goes by the elders that the keeper has yet to hear.
+func (k *Keeper) lossesFor(p *partner) losses {
+	v := k.seat.Rules
+	named := lo.OmitBy(k.store.losses, func(l loss, _ uint64) bool { return l.isOf(v.Roster) || slices.ContainsFunc(v.Later, l.isOf) })
+	if k.isMate(p) {
+		maps.Copy(named, k.elders.unheard)
+	}
+	if own, sat := k.elders.seats[k.seat.Self]; sat && !k.hasEldersPast() {
+		named[own] = k.elders.lastEpoch
+	}
+	maps.DeleteFunc(named, k.store.isOver)
+	return named
+}
+
+func (d deal) isOf(r *roster.Roster) bool { return r != nil && d.seed == string(r.Seed) }
+
+// A poll has the epochs with which some keepers name each loss.
+type poll struct {
+	named    map[loss][]uint64
+	answered int
+}
+
+// poll asks the keeper and some of its partners.
+func (k *Keeper) poll(partners []*partner) poll {
+	result, self := poll{named: map[loss][]uint64{}}, &partner{committee: k.seat.Committee(), word: k.word()}
+	self.losses = k.lossesFor(self)
+	for _, p := range append(slices.Clip(partners), self) {
+		if p.word&hasPast == 0 { // An empty disk knows of none.
+			continue
+		}
+		result.answered++
+		for l, last := range p.losses {
+			result.named[l] = append(result.named[l], last)
+		}
+	}
+	return result
+}
+
+// most returns the losses that most of those who have answered name, each with the median of their epochs.
+func (p poll) most(now role.Moment) losses {
+	most := losses{}
+	for l, epochs := range p.named {
+		if slices.Sort(epochs); 2*len(epochs) > p.answered {
+			most[l] = min(epochs[len(epochs)/2], now.Epoch)
+		}
+	}
+	return most
+}
+
+// weighLosses is for those from before the elders. The keeper believes what most of the mates who have answered do, and keeps or forgets what most of its committee do.
+// It keeps no new one unless it is alone: the keeper of an earlier version may have just heard from that elder.
+func (k *Keeper) weighLosses(now role.Moment, alone bool) {
+	if !k.unweighed {
+		return
+	}
+	k.unweighed = false
+	mates, majority := k.poll(k.partners[:len(k.seat.Router.Mates)]), k.seat.Rules.Layout.Majority(k.seat.Committee())
+	maps.DeleteFunc(mates.named, func(l loss, _ []uint64) bool { return l.isOf(k.seat.Rules.Previous) })
+	maps.DeleteFunc(k.store.losses, k.store.isOver)
+	k.believed = mates.most(now)
+	for l, epochs := range mates.named {
+		switch {
+		case k.inForce(now) && mates.answered-len(epochs) >= majority:
+			k.store.setLoss(l, 0)
+		case alone && len(epochs) >= majority && k.store.losses[l] == 0:
+			k.store.setLoss(l, k.believed[l])
+		}
+	}
 }

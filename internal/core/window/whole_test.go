@@ -118,7 +118,7 @@ func TestALossIsKnownThroughVersionsRestartsAndWipesAndCostsOnlyItsOwnItems(t *t
 
 func TestLiarsWhoSayThatAllIsLostStopNoTally(t *testing.T) {
 	w := townWithAReport(t, 72)
-	first := w.houses[0].deal()
+	first := deal{string(w.net.Roster.Seed), w.net.Layout.Committees()}
 	w.change()
 	liars := w.keepers(0)[:(len(w.keepers(0))-1)/2]
 	for range 30 {
@@ -136,7 +136,7 @@ func TestLiarsWhoSayThatAllIsLostStopNoTally(t *testing.T) {
 
 // wipeInTheLastEpoch stops some peers, and brings them back empty half an epoch before the next version.
 func (w *town) wipeInTheLastEpoch(ids []roster.ID) {
-	peers, first := lo.Map(ids, func(id roster.ID, _ int) int { return int(id) }), w.epoch()+3
+	peers, first := numbers(ids), w.epoch()+3
 	w.stop(peers...)
 	w.net.Later = []*roster.Roster{w.net.Next(first).Roster}
 	w.pass(w.net.Genesis.StartOf(first).Sub(w.wall) - rulestest.Epoch/2)
@@ -161,9 +161,6 @@ func TestWipesJustBeforeAVersionStopNoTallyIfNothingIsLost(t *testing.T) {
 }
 
 func TestAVersionHidesNoLossOfKeepersThatAreOnlyJustBack(t *testing.T) {
-	if knownbug.Open(t, "Y69", `would sign a count of 0`) {
-		return
-	}
 	w := townWithAReport(t, 72)
 	for choice := range rules.Keepers {
 		for _, id := range w.keepers(choice) {
