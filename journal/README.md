@@ -203,7 +203,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | U3, L130 e | [A slow start dates mail too late](bugs/a-slow-start-dates-mail-too-late.md) |
 | Y20, Y21 | [Mail from a very long cut was tallied, but listed nothing](bugs/mail-from-a-very-long-cut-listed-nothing.md) |
 | U19, U45 | [One sound witness too few leaves peers stale](bugs/one-sound-witness-too-few.md) |
-| Y69 | [A roster version hides a loss that nobody has yet seen](bugs/a-version-hides-a-loss-that-nobody-has-seen.md) |
+| Y69 | [A roster version hid a loss that nobody had yet seen](bugs/a-version-hides-a-loss-that-nobody-has-seen.md) |
 | K3, K40 | [A claim was confirmed before it had a date](bugs/a-claim-was-confirmed-without-a-date.md) |
 | Y40 | [Copies that met within the window are not listed if a cut outlasts the first](bugs/a-cut-outlasts-the-first-copies.md) |
 | U130, part of U13 | [A Pyzor digest gives a short code away](bugs/a-digest-gives-a-short-code-away.md) |

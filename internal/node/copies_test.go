@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/disk"
@@ -28,6 +29,28 @@ func TestABackupFromBeforeTheFirstRunIsNotUnused(t *testing.T) {
 	defer h.Close()
 	if h.Unused() {
 		t.Error("its member would start sound, and sign for what it has lost")
+	}
+}
+
+// Members that all take themselves for founders sign a count of 0 for what they have lost.
+func TestAFolderThatIsRebuiltFromItsKeyHasLostItsLog(t *testing.T) {
+	tr := newTrial(t, 5*time.Minute, 0)
+	dir := home.NodeDir(tr.dir, 0)
+	for _, step := range []struct {
+		command string
+		wiped   bool
+	}{
+		{`cp -a "$0" "$0.copy" && rm -r "$0" && mv "$0.copy" "$0"`, false}, {"true", false},
+		{`rm -r "$0/data" "$0/mark"`, true}, {"true", true},
+	} {
+		tr.must(exec.Command("sh", "-c", step.command, dir).Run())
+		ctx, stop := context.WithCancel(t.Context())
+		tr.must(Run(ctx, dir, Options{Log: slog.New(slog.DiscardHandler), Wrap: func(p peer.Machine, cfg peer.Config) (peer.Machine, error) {
+			if stop(); cfg.Wiped != step.wiped {
+				t.Errorf("after %s, it has lost its log: %v", step.command, cfg.Wiped)
+			}
+			return p, nil
+		}}))
 	}
 }
 

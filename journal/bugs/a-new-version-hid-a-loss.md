@@ -7,16 +7,22 @@
 **Cause.** Only the wiped keepers knew of the loss. A version deals out members and items anew, so they got "the past" from new mates, and the items went to keepers that had lost nothing.
 
 **Fix.** Every keeper has a partner in each adjacent committee, and notes those that lack the past, with the version's seed. Mates pool their notes. Nobody signs for an item whose home and twin under an earlier version are both noted by most of its committee.
-A wiped keeper also takes no past from the mates of a version that is yet to begin.
+[Y69](a-version-hides-a-loss-that-nobody-has-seen.md) has since replaced those notes.
 
 **Not chosen.** If a keeper went by its own notes, a third of liars would keep it from signing for a ninth of the items, and for more with each version. If any loss made all tallies stale, two committees of 47 would stop the rest for a week.
 Holders could keep their own reports for the window. But the wiped members are holders too, so the tally might still be low, and would have to be stale.
 
 **Cost.** A field in the window's pages, and a record in the log, both absent while nothing is lost. Those items' tallies are stale for a window from the version's end, which is longer than from the loss.
 
-**What is left.** Where reports take several hops, a keeper sees too few committees for its mates to agree. And members that are all rebuilt from their keys alone, under version 1, have just the folders of founders who start late.
+**Members that were all rebuilt from their keys,** under version 1, took themselves for founders, and signed 0. But a founder's folder has the file `unused`, which names its key, even if it was copied. So a folder with no log, no mark and no such file now counts as wiped.
+If all founders delete that file, their tallies are stale for a window.
 
-**The script that found it** waits for a tally that is not stale after the wipes, and so now ends undecided. No keeper has the report, so that tally could only be wrong.
+**A wrong guess.** We listed networks of several hops as open. They have no window.
 
-**Tests.** `TestNewKeepersSignNothingOfWhatAllOldOnesHaveLost`, `TestALossIsKnownThroughVersionsRestartsAndWipesAndCostsOnlyItsOwnItems` and `TestLiarsWhoSayThatAllIsLostStopNoTally`, in `internal/core/window`.
-`ambush.TestMembersThatAreAllRebuiltFromTheirKeysAreNoNewNetwork` is expected to fail.
+**What is left.** Members that are all restored from backups made before their first run have just the folders of founders who have copied them. To doubt those would leave such a new network without tallies for a week.
+
+**The script that found it** waits for a tally that is not stale after the wipes, and so ends undecided. That is right, even if its holder kept the report: the survivors would hear the same if a wiped member had held the item too, and then a count of 1 is low.
+A third keeping committee would take half as much memory again, and only move the case to three.
+
+**Tests.** `TestNewKeepersSignNothingOfWhatAllOldOnesHaveLost`, `TestALossIsKnownThroughVersionsRestartsAndWipesAndCostsOnlyItsOwnItems` and `TestLiarsWhoSayThatAllIsLostStopNoTally`, in `internal/core/window`; and `node.TestAFolderThatIsRebuiltFromItsKeyHasLostItsLog`.
+`ambush.TestMembersThatAreAllRestoredFromBeforeTheirFirstRunAreNoNewNetwork` is expected to fail.

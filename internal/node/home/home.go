@@ -187,6 +187,12 @@ func (h *Home) Unused() bool {
 	return err == nil && text == string(marked)
 }
 
+// MayBeUnused is true of a copy of an Unused folder too, but not of one that has been rebuilt from its keys.
+func (h *Home) MayBeUnused() bool {
+	marked, err := disk.Read(filepath.Join(h.Dir, unusedMark), maxSmallFile)
+	return err == nil && len(h.Keys) == 1 && bytes.HasPrefix(marked, []byte(h.Keys[0].Public().String()))
+}
+
 // MarkUsed must come before a member signs anything.
 func (h *Home) MarkUsed() error {
 	path := filepath.Join(h.Dir, unusedMark)

@@ -41,6 +41,8 @@ const (
 	Rebooted
 	// Intact says that the log has all that was ever synced, unless the machine has been rebooted from a snapshot.
 	Intact
+	// Blank says that there is neither a log nor a mark.
+	Blank
 )
 
 const (
@@ -83,6 +85,9 @@ func lengthAfter(present uint64, lengths map[uint64]int64) (sum int64) {
 // Check compares the lengths of a log's files with the mark in dir.
 func Check(dir string, lengths map[uint64]int64) Finding {
 	c, ok := read(dir)
+	if !ok && len(lengths) == 0 {
+		return Blank
+	}
 	var stat unix.Stat_t
 	if !ok || unix.Stat(filepath.Join(dir, FileName), &stat) != nil || len(lengths)+len(c.Lengths) == 0 {
 		return Unknown
