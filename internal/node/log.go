@@ -75,6 +75,13 @@ func (l *peerLog) Sync() error {
 	return nil
 }
 
+// seal must follow the last Sync.
+func (l *peerLog) seal() {
+	if l.mark != nil {
+		_ = l.mark.Seal(l.Lengths(), l.present.Load()+1) // Without that, the next start is as after a crash.
+	}
+}
+
 func (l *peerLog) Append(epoch uint64, record []byte) (offset int64, err error) {
 	if m, err := wire.Decode(record); err == nil && !m.Kind.In(wire.Window, arrears.Note) {
 		l.version.Store(max(l.version.Load(), m.Version))

@@ -17,5 +17,14 @@ That is U36. Files that were moved aside and back, under a start script that giv
 
 **Found by** a tester of the fix for R90.
 
-**A member has the same fault** where it has no memo, as a model that tested the fixes read in the code. `chown -R` leaves its mark just as a backup that was copied over it with `cp -p`, and to pass that risks a low count. No fix was tried.
-`mark.TestANewOwnerIsNoRestoreThoughThereIsNoMemo` is expected to fail.
+## A member had the same fault (U36)
+
+**Found by** a model that tested the fixes, in the code. Where there is no memo, as after a reboot, `chown -R` left a member's mark just as a backup does that was copied over it with `cp -p`.
+
+**Fix.** A node that stops writes its last mark in a new file, and names that file's inode and time of birth in it. Its next run moves to another file first. So a mark that is in the file that it names is the last, whatever its times.
+
+**Cost.** One more small file is written and synced at each start and stop. A power cut in the midst of that makes the folder seem a backup. A file system with no times of birth gains nothing.
+
+**What is left.** A power cut, or a run of 32c8f12, leaves no such mark. A new file every ten seconds would pass a backup from the last ten, and one for every sync of the log would double the syncs.
+
+**Tests.** `mark.TestAfterAStopANewOwnerIsToldFromABackup`. `TestANewOwnerIsNoRestoreThoughThereIsNoMemo` is expected to fail.

@@ -3,12 +3,16 @@
 // The mark is a file beside the keys. It says how long the log was when it was last synced, which file
 // the mark itself is, and by when that was last changed. A copy of the log is too short for it, and a copy
 // of the mark is another file, or has changed since. A snapshot of a whole disk is older than the memo.
+//
+// A new owner changes the mark just as a copy over it does. So a node that stops seals it: it writes
+// its last mark in a file that no other has been in, or ever will be.
 package mark
 
 import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"hash/crc32"
 	"maps"
 	"os"
 	"path/filepath"
@@ -65,6 +69,7 @@ type contents struct {
 	Later   int64  `json:"later"`
 	Memo    memo   `json:"memo"`
 	Wiped   bool   `json:"wiped"`
+	Seal    uint32 `json:"seal"`
 }
 
 func read(dir string) (c contents, ok bool) {
@@ -97,6 +102,7 @@ func Check(dir string, lengths map[uint64]int64) Finding {
 	}
 	// A copy can keep a file's time of writing, but not its time of change.
 	copied := stat.Ino != c.Inode || stat.Ctim != stat.Mtim || time.Unix(stat.Ctim.Unix()).After(c.ChangedBy)
+	copied = copied && (c.Seal == 0 || c.Seal != sealOf(dir))
 	backdated := c.ChangedBy.Sub(time.Unix(stat.Mtim.Unix())) > time.Hour // That is an operator's word.
 	last, recalled := c.Memo.read(dir)
 	switch latest := recalled && last.Equal(c.ChangedBy); {
@@ -110,6 +116,15 @@ func Check(dir string, lengths map[uint64]int64) Finding {
 		return Rebooted
 	}
 	return Unknown
+}
+
+// sealOf names the very file that has the mark in dir, or is 0.
+func sealOf(dir string) uint32 {
+	identity, err := disk.Identity(filepath.Join(dir, FileName))
+	if err != nil {
+		return 0
+	}
+	return crc32.ChecksumIEEE([]byte(identity))
 }
 
 // EverWiped says whether a Keeper in dir has been told of a wipe.
@@ -153,8 +168,36 @@ type Keeper struct {
 
 // Note must follow each sync of the log, before the peer is told of that. The files after the epoch present are noted together.
 func (k *Keeper) Note(lengths map[uint64]int64, present uint64) error {
+	return k.note(lengths, present, 0)
+}
+
+// Seal is the last Note of a run.
+func (k *Keeper) Seal(lengths map[uint64]int64, present uint64) error {
+	if err := errors.Join(k.Close(), k.refile()); err != nil {
+		return err
+	}
+	k.syncedAt = time.Time{}
+	return k.note(lengths, present, sealOf(k.Dir))
+}
+
+// refile moves the mark to a new file, where it seems a copy until the next note.
+func (k *Keeper) refile() error {
+	path := filepath.Join(k.Dir, FileName)
+	text, err := disk.Read(path, fileBytes)
+	if err != nil {
+		return err
+	}
+	return disk.Write(path, text, disk.Secret)
+}
+
+func (k *Keeper) note(lengths map[uint64]int64, present uint64, seal uint32) error {
 	if k.memo == "" {
-		c, _ := read(k.Dir) // Without one, it gets a new memo.
+		c, _ := read(k.Dir)                   // Without one, it gets a new memo.
+		if c.Seal != 0 && k.refile() != nil { // The disk may be full. A backup of the sealed mark must not find its file.
+			if err := os.Remove(filepath.Join(k.Dir, FileName)); err != nil {
+				return err
+			}
+		}
 		k.memo = c.Memo.orNew(k.Dir)
 	}
 	if err := k.open(); err != nil {
@@ -165,7 +208,7 @@ func (k *Keeper) Note(lengths map[uint64]int64, present uint64) error {
 	if !k.Exact { // After a power cut the file's times can be newer than its contents.
 		changedBy = changedBy.Add(syncEvery)
 	}
-	if _, err := k.file.WriteAt(k.text(changedBy, lengths, present), 0); err != nil {
+	if _, err := k.file.WriteAt(k.text(changedBy, lengths, present, seal), 0); err != nil {
 		return errors.Join(err, k.Close())
 	}
 	k.memo.write(changedBy)
@@ -177,11 +220,14 @@ func (k *Keeper) Note(lengths map[uint64]int64, present uint64) error {
 }
 
 // text is the JSON of contents. A node wakes to write it several times a second, and encoding/json then costs as much as the write.
-func (k *Keeper) text(changedBy time.Time, lengths map[uint64]int64, present uint64) []byte {
+func (k *Keeper) text(changedBy time.Time, lengths map[uint64]int64, present uint64, seal uint32) []byte {
 	b := strconv.AppendUint(append(k.space[:0], `{"mark":1,"inode":`...), k.inode, 10)
 	b = changedBy.UTC().AppendFormat(append(b, `,"changed_by":"`...), time.RFC3339Nano)
 	b = strconv.AppendUint(append(append(append(b, `","memo":"`...), k.memo...), `","present":`...), present, 10)
 	b = strconv.AppendInt(append(b, `,"later":`...), lengthAfter(present, lengths), 10)
+	if seal != 0 {
+		b = strconv.AppendUint(append(b, `,"seal":`...), uint64(seal), 10)
+	}
 	if k.Wiped {
 		b = append(b, `,"wiped":true`...)
 	}

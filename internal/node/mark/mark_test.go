@@ -86,7 +86,34 @@ func TestASnapshotIsNoticedUnlessTheMachineWasRebooted(t *testing.T) {
 	}
 }
 
-// There is no memo after a reboot, nor at the upgrade from a release that kept none.
+// The node runs twice, and is backed up after its first run and at the end of its second. Then its machine is rebooted.
+func TestAfterAStopANewOwnerIsToldFromABackup(t *testing.T) {
+	for command, want := range map[string]mark.Finding{
+		`chown -R "$(id -u)" node && chmod -R go= node`:  mark.Rebooted,
+		"cp -p stopped/mark node/mark":                   mark.Restored,
+		"cp -p running/mark node/mark":                   mark.Restored,
+		"cp -pR node copy && rm -r node && mv copy node": mark.Restored,
+		"touch -t 200001010000 node/mark":                mark.Restored,
+	} {
+		t.Setenv(disk.MemoDirVariable, t.TempDir())
+		root, log := t.TempDir(), lengths{5: 100}
+		run := func(command string) error {
+			return exec.Command("sh", "-c", `cd "$0" && sleep 0.02 && `+command, root).Run()
+		}
+		first, second := mark.Keeper{Dir: filepath.Join(root, "node")}, mark.Keeper{Dir: filepath.Join(root, "node")}
+		err := errors.Join(run("mkdir node"), first.Note(log, 6), first.Seal(log, 6), run("cp -pR node stopped"),
+			second.Note(log, 6), run("cp -pR node running"), second.Seal(log, 6), run(command))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Setenv(disk.MemoDirVariable, t.TempDir())
+		if got := mark.Check(first.Dir, log); got != want {
+			t.Errorf("%s: found %d, want %d", command, got, want)
+		}
+	}
+}
+
+// A power cut leaves neither a memo nor a seal, and nor does a release that kept none.
 func TestANewOwnerIsNoRestoreThoughThereIsNoMemo(t *testing.T) {
 	if knownbug.Open(t, "U36", `it is taken for a backup`) {
 		return
