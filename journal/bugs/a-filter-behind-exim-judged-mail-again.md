@@ -11,3 +11,5 @@
 **Test.** `TestAFilterThatEximCallsGetsEximsAnswerAndTeachesNothing`, `TestSpamAssassinLeavesAUsersMailAloneAndRepeatsEximsAnswer`, `TestBehindEximMailThatItAltersKeepsItsAuthor`.
 
 **Cost.** If the milter restarts between Exim's scan and its filter's, the message is scanned twice.
+
+**The finder's three scripts** pass as written, and so do their controls. They need `exim4-daemon-heavy` and `spamd`.

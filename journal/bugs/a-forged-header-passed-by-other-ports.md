@@ -13,3 +13,5 @@
 **Cost.** A site must take the new settings.
 
 That made `postsuper -r` [strip the mark](requeued-mail-lost-its-mark.md).
+
+**The finder's script still fails,** and must: it has the former guide's settings written into it, and stops the milter. None of our programs then sees the message. The test above plays the same case with today's guide.

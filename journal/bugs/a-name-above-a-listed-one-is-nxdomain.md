@@ -15,3 +15,5 @@
 **Cost.** A miss also reads the list's latest changes. Each listed fingerprint of 32 bytes or more is indexed.
 
 **Expected to fail,** for what remains: `TestAnItemEndsALongerOneThatWasFetched`.
+
+**The finder's script** waits 4 s for a listing, and [the lease](../../docs/heads.md#the-lease) now takes about 8, so as written it cannot tell. The promise was always two epochs. With a wait of 12 s it passes.

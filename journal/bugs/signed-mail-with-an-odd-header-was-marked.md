@@ -11,3 +11,5 @@
 **Test.** `TestValidlySignedMailWithAnOddHeaderIsNeverMarked`.
 
 **Cost.** Such mail's signatures may be checked twice.
+
+**The finder's script** waits 4 s for a listing, and [the lease](../../docs/heads.md#the-lease) now takes about 8, so as written it cannot tell. The promise was always two epochs. With a wait of 12 s it passes.

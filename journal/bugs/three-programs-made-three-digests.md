@@ -13,3 +13,5 @@
 That left 11 of the corpus's 4,150 wanted messages. Nine have a line that begins `>From`, which `clear` took for an mbox's escape; it now asks for both digests. Two are delivery reports, whose status Python reads as headers. `TestTheDigestThatIsClearedIsPyzors` now allows no miss among them. Some malformed spams still differ.
 
 **Cost.** None.
+
+**The finder's script** waits 4 s for a listing, and [the lease](../../docs/heads.md#the-lease) now takes about 8, so as written it cannot tell. The promise was always two epochs. With a wait of 12 s it passes.

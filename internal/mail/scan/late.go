@@ -8,22 +8,25 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"log/slog"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 )
 
 const (
-	// maxLate messages wait for the node to answer or have room, for up to latePatience, which is the default window.
+	// Messages wait for the node to answer or have room, for up to latePatience, which is the default window. maxLate may be on no disk.
 	maxLate      = 4096
 	latePatience = 7 * 24 * time.Hour
-	// Once crowdedLate wait, those that are older than a stamp's life, with the default epochs, give way to newer ones.
+	// Once crowdedLate are on no disk, those of them that are older than two default epochs give way to newer ones.
 	crowdedLate = maxLate * 7 / 8
 	stampLife   = 10 * time.Minute
 	// lateAtOnce share each of the node's syncs.
@@ -33,28 +36,94 @@ const (
 	lateBurst     = params.MailBurst * 2 / 3
 )
 
+// kept is a message that waits for the node: in a file, or else in memory.
+type kept struct {
+	log     *slog.Logger
+	at      time.Time
+	file    shelved
+	message *client.Message
+}
+
+// backlog has the messages that wait, oldest first.
+type backlog struct {
+	mu      sync.Mutex
+	waiting flow.FIFO[kept]
+	// sending counts those that have left it, and that the node does not have yet.
+	sending int
+}
+
+func (b *backlog) len() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.waiting.Len() + b.sending
+}
+
+// add has a message sent in its turn.
+func (b *backlog) add(k kept, send func(kept)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.sending == lateAtOnce {
+		b.waiting.Push(k)
+		return
+	}
+	b.sending++
+	go func() {
+		for more := true; more; k, more = b.next() {
+			send(k)
+		}
+	}()
+}
+
+func (b *backlog) next() (k kept, more bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.waiting.Len() == 0 {
+		b.sending--
+		return k, false
+	}
+	return b.waiting.Pop(), true
+}
+
 // keep has a message wait for the node. The node may have it already, and a repeat does no harm.
 func (s *Scanner) keep(log *slog.Logger, m client.Message, at time.Time) {
-	select {
-	case s.late <- struct{}{}:
-		shelved := make(chan struct{})
-		go func() {
-			remove := s.shelve(log, m, at)
-			close(shelved)
-			s.reportLate(log, m, at, remove)
-		}()
-		select {
-		case <-shelved:
-		case <-time.After(shelfPatience):
+	if s.unshelved.Add(1) > maxLate {
+		s.unshelved.Add(-1)
+		log.Warn("too many messages are waiting for the node; this one may never be reported", "waiting", s.late.len())
+		return
+	}
+	queued := make(chan struct{})
+	go func() {
+		defer close(queued)
+		k := kept{log: log, at: at, message: &m}
+		if file, err := s.shelf.put(m, at); err == nil {
+			k.file, k.message = file, nil
+			s.unshelved.Add(-1)
+		} else if s.shelf.dir != "" {
+			log.Warn("a message waits for the node in memory alone; give --state a folder with room, that this user can write", "error", err)
 		}
-	default:
-		log.Warn("too many messages are waiting for the node; this one may never be reported", "waiting", maxLate)
+		s.late.add(k, s.reportLate)
+	}()
+	select {
+	case <-queued:
+	case <-time.After(shelfPatience):
+	}
+}
+
+// Resume has the messages sent that an earlier process left waiting.
+func (s *Scanner) Resume(log *slog.Logger) {
+	files, err := s.shelf.open()
+	if err != nil {
+		log.Warn("the mail that was waiting for the node cannot be read", "error", err)
+	}
+	for _, file := range files {
+		waited := max(0, time.Since(file.date()))
+		s.late.add(kept{log: log, at: time.Now().Add(-waited), file: file}, s.reportLate)
 	}
 }
 
 // Finish gives the messages that are waiting a last few seconds, before the process ends.
 func (s *Scanner) Finish(log *slog.Logger) {
-	for end := time.Now().Add(drain); len(s.late) > 0 && time.Now().Before(end); {
+	for end := time.Now().Add(drain); s.late.len() > 0 && time.Now().Before(end); {
 		time.Sleep(describeEvery / 10)
 	}
 	if left := s.unshelved.Load(); left > 0 {
@@ -63,20 +132,31 @@ func (s *Scanner) Finish(log *slog.Logger) {
 }
 
 // reportLate sends a message that has had its result, until the node has it on disk. It keeps its date.
-func (s *Scanner) reportLate(log *slog.Logger, m client.Message, at time.Time, done func()) {
-	s.lateTurns <- struct{}{}
-	defer func() { _, _ = <-s.lateTurns, <-s.late }()
-	defer done()
-	ctx, cancel := context.WithDeadline(context.Background(), at.Add(latePatience))
+func (s *Scanner) reportLate(k kept) {
+	m, inMemory := k.message, k.message != nil
+	if inMemory {
+		defer s.unshelved.Add(-1)
+	} else {
+		var err error
+		if m, err = s.shelf.read(k.file); err != nil {
+			s.shelf.count(k.file, -1)
+			if !errors.Is(err, fs.ErrNotExist) { // One that came while Resume read the folder has two turns.
+				k.log.Warn("a message that was waiting for the node cannot be read; delete its file", "error", err)
+			}
+			return
+		}
+		defer s.shelf.remove(k.file)
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), k.at.Add(latePatience))
 	defer cancel()
 	m.Kept = true
-	again, err := s.tryLate(ctx, m, at)
-	for again && ctx.Err() == nil && (time.Since(at) < stampLife || len(s.late) <= crowdedLate) {
+	again, err := s.tryLate(ctx, *m, k.at)
+	for again && ctx.Err() == nil && (!inMemory || time.Since(k.at) < stampLife || s.unshelved.Load() <= crowdedLate) {
 		time.Sleep(describeEvery) // It keeps its turn, so that all wait while the node is over its rate.
-		again, err = s.tryLate(ctx, m, at)
+		again, err = s.tryLate(ctx, *m, k.at)
 	}
 	if err != nil {
-		log.Warn("the node did not report a key of a message that had waited for it", "error", err)
+		k.log.Warn("the node did not report a key of a message that had waited for it", "error", err)
 	}
 }
 

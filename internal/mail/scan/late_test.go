@@ -13,7 +13,6 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // absentNode loses every message until it is back.
@@ -140,10 +139,12 @@ func (n *sortingNode) Judge(ctx context.Context, m client.Message) (client.Judge
 }
 
 // takenAfterAnHour returns how many messages reach a node that is away for an hour, of some that come at its start and some near its end.
-func takenAfterAnHour(t *testing.T, early, recent int) (taken, ofRecent int) {
+func takenAfterAnHour(t *testing.T, stateDir string, early, recent int) (taken, ofRecent int) {
 	synctest.Test(t, func(t *testing.T) {
 		node := &sortingNode{absentNode: absentNode{backAt: time.Now().Add(time.Hour)}}
-		s := New(configFor(node))
+		c := configFor(node)
+		c.StateDir = stateDir
+		s := New(c)
 		for _, messages := range []int{early, recent} {
 			for range messages {
 				s.ask(quiet, client.Message{}, time.Now())
@@ -156,16 +157,28 @@ func takenAfterAnHour(t *testing.T, early, recent int) (taken, ofRecent int) {
 }
 
 func TestOldMailLeavesRoomForNew(t *testing.T) {
-	if _, taken := takenAfterAnHour(t, maxLate, 500); taken != 500 {
+	if _, taken := takenAfterAnHour(t, "", maxLate, 500); taken != 500 {
 		t.Errorf("%d of the last 500 were taken", taken)
 	}
 }
 
 func TestAllOfABusyRelaysMailOutlastsALongOutage(t *testing.T) {
-	if knownbug.Open(t, "F50", `of 5000 were taken`) {
-		return
-	}
-	if taken, _ := takenAfterAnHour(t, 2500, 2500); taken != 5000 {
+	if taken, _ := takenAfterAnHour(t, t.TempDir(), 2500, 2500); taken != 5000 {
 		t.Errorf("%d of 5000 were taken", taken)
+	}
+}
+
+func TestWaitingMailLeavesHalfOfTheFreeDisk(t *testing.T) {
+	var s shelf
+	s.count(newShelved("", 700), 100)
+	for free, fits := range map[syscall.Statfs_t]bool{
+		{Bsize: 1024, Bavail: 404, Files: 999, Ffree: 101}: true,
+		{Bsize: 1024, Bavail: 400, Files: 999, Ffree: 101}: false,
+		{Bsize: 1024, Bavail: 404, Files: 999, Ffree: 100}: false,
+		{Bsize: 1024, Bavail: 404}:                         true,
+	} {
+		if s.fits(free) != fits {
+			t.Errorf("with %d KiB and %d files free, one more fits: %v", free.Bavail, free.Ffree, !fits)
+		}
 	}
 }

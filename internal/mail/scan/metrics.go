@@ -33,5 +33,5 @@ func (s *Scanner) Describe(text *exposition.Text) {
 	defer s.tally.mu.Unlock()
 	text.AddEach("counter", "milter_messages_total", "By the first word of their header.", "status", s.tally.byStatus)
 	text.Add("counter", "milter_scan_seconds_total", "For how long they have waited for that, in all.", s.tally.spent.Seconds())
-	text.Add("gauge", "milter_late_messages", "Those whose stamps wait for the node.", len(s.late))
+	text.Add("gauge", "milter_late_messages", "Those that wait for the node.", s.late.len())
 }

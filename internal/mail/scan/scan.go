@@ -62,12 +62,11 @@ type Scanner struct {
 	parsers chan struct{}
 	// node has the id to which stamps are made out. It is forgotten whenever the
 	// node fails or refuses a key, as another may have taken its place.
-	node atomic.Pointer[description]
-	// late has a token for each message that waits for the node, and lateTurns for each that is asking.
-	late, lateTurns chan struct{}
-	latePace        *rate.Limiter
-	// shelvers has a token for each that is being written, and unshelved counts those that are not on disk.
-	shelvers  chan struct{}
+	node     atomic.Pointer[description]
+	late     backlog
+	latePace *rate.Limiter
+	shelf    shelf
+	// unshelved counts the messages that wait for the node, and are not on disk.
 	unshelved atomic.Int32
 	// lately has hashes of recent live messages' keys. A repeat takes nothing of the node's rate.
 	lately [1024]atomic.Uint32
@@ -85,8 +84,7 @@ type description struct {
 func New(c Config) *Scanner {
 	return &Scanner{
 		config: c, tally: newTally(), room: semaphore.NewWeighted(maxHeldBytes), parsers: make(chan struct{}, maxParsers),
-		late: make(chan struct{}, maxLate), lateTurns: make(chan struct{}, lateAtOnce), latePace: rate.NewLimiter(latePerSecond, lateBurst),
-		shelvers: make(chan struct{}, maxShelvers),
+		latePace: rate.NewLimiter(latePerSecond, lateBurst), shelf: shelf{dir: c.StateDir, writers: make(chan struct{}, maxShelvers)},
 	}
 }
 

@@ -618,7 +618,7 @@ func TestMailThatWaitedUsesWhatLiveMailReallyLeaves(t *testing.T) {
 				go s.ask(slog.New(slog.DiscardHandler), client.Message{Keys: []client.Key{letter, letter, letter}}, time.Now())
 				time.Sleep(gap)
 			}
-			if left := len(s.late); left > 0 {
+			if left := s.late.len(); left > 0 {
 				t.Errorf("one campaign: %v. After 30 s, %d letters still wait", oneCampaign, left)
 			}
 			time.Sleep(latePatience + time.Minute)
