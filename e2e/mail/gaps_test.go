@@ -13,6 +13,7 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/cluster"
+	"tallyfold.org/tallyfold/internal/node/home"
 )
 
 func TestMailIsCountedThoughItsNodeIsAwayForEpochs(t *testing.T) {
@@ -32,6 +33,21 @@ func TestMailIsCountedThoughItsNodeIsAwayForEpochs(t *testing.T) {
 	if got, _ := n.client(1).Lookup(t.Context(), keys[0], "claim"); got.Status != client.Popular && got.Remembered == nil {
 		t.Error("it was never counted")
 	}
+}
+
+func TestAGatewaysMailIsCountedThoughItsNodeIsAwayForEpochs(t *testing.T) {
+	t.Parallel()
+	h, spam := header("stamp"), letter("watches.example", 0, pitch)
+	h.Epoch = 10
+	n := startWith(t, cluster.Options{Header: h})
+	gateways := n.relays(threshold, "--source", home.SourceDir(n.Dir()))
+	must(t, n.Kill(0))
+	for _, g := range gateways {
+		g.expect("reader", spam, `delivered`)
+	}
+	time.Sleep(30 * time.Second)
+	must(t, n.Restart(0))
+	n.awaitStatus(1, "stamp", keysOf(t, spam, "")[0], client.Popular)
 }
 
 func TestAMessageThatIsClearedPartlyByFingerprintHasItsDigestCleared(t *testing.T) {

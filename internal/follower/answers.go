@@ -17,8 +17,8 @@ var ErrNotMember = errors.New("this node is a follower; ask a member")
 // it, since mail filters report and look up in one call.
 func (*Follower) Observe(clock.Time, evidence.Item, []byte) (epoch uint64, err error) { return 0, nil }
 
-// Claim discards one too.
-func (*Follower) Claim(clock.Time, evidence.Item, time.Duration) (epoch uint64, err error) {
+// ObserveLate discards one too.
+func (*Follower) ObserveLate(clock.Time, evidence.Item, []byte, time.Duration) (epoch uint64, err error) {
 	return 0, nil
 }
 

@@ -129,7 +129,7 @@ func TestMailIsDiscardedOnlyWhileItSurelyWouldNotCount(t *testing.T) {
 			if _, err := as.Observe(now, "", nil); tc.discards && err != nil || !tc.discards && !errors.Is(err, refusal) {
 				t.Errorf("%s, as %T: %v", tc.name, as, err)
 			}
-			if _, err := as.Claim(now, "", 0); tc.discards && err != nil || !tc.discards && !errors.Is(err, refusal) {
+			if _, err := as.ObserveLate(now, "", nil, 0); tc.discards && err != nil || !tc.discards && !errors.Is(err, refusal) {
 				t.Errorf("%s, a claim, as %T: %v", tc.name, as, err)
 			}
 		}

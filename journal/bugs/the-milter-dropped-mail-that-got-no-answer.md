@@ -18,4 +18,10 @@ A later tester found that what a full disk refused was dropped too (F51). It is 
 The tests are `TestMailIsCountedThoughItsNodeIsAwayForEpochs`, `TestAClaimThatWaitedForEpochsCountsUntilItsOwnWindowEnds` and `TestOldMailLeavesRoomForNew`.
 Addresses now stay on the milter's disk for as long. A milter that restarts under a fast clock dates its waiting mail too early.
 
-**Expected to fail,** for a milter that is full: `TestAllOfABusyRelaysMailOutlastsALongOutage`. Stamps still expire.
+**That left a busy relay, and stamps.** Each waiting message had a goroutine and a place in memory, so only about 3,500 outlasted an outage: four minutes of the brief's mail. The folder is now the queue, and 64 senders read from it.
+It holds ten hours of such mail. It must have some bound, since the mail server's queue may share the disk, and to fill that would stop the mail.
+
+A node refused a stamp that had expired as it waited. It now takes one that was good when its message came, and renews it like one that it could not send. The protocol is as it was.
+
+The tests are `TestAllOfABusyRelaysMailOutlastsALongOutage`, which now gives the milter its folder, `TestWaitingMailLeavesHalfOfTheFreeDisk`, `TestAStampThatExpiredWhileItWaitedCountsInTheWindow` and `TestAGatewaysMailIsCountedThoughItsNodeIsAwayForEpochs`.
+An outage can now cost 2 GiB of disk, and about 60 MB of memory.

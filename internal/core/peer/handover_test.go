@@ -68,7 +68,7 @@ func TestAClaimThatWaitedCountsAcrossARosterChange(t *testing.T) {
 		}
 		check(t, c.until(c.nodes, func(n *node) bool { return n.Standing().Epoch == 2 && c.fresh(n) }))
 		late := c.nodes[0]
-		if epoch, err := late.Claim(c.now(late), item, rulestest.Epoch); epoch != 2 || err != nil {
+		if epoch, err := late.ObserveLate(c.now(late), item, nil, rulestest.Epoch); epoch != 2 || err != nil {
 			t.Fatalf("it counts from epoch %d: %v", epoch, err)
 		}
 		for _, n := range c.nodes[1:4] {

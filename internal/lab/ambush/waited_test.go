@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // The claim came in epoch 2, and the holder is given it in epoch 3.
@@ -23,7 +24,7 @@ func TestAClaimThatWaitedCountsInItsOwnEpochsAlone(t *testing.T) {
 			item := w.claimAt(0)
 			w.run(2*length + time.Second - w.elapsed)
 			before(w)
-			w.peers[holder].Claim(w.now(holder), item, length/2)
+			w.peers[holder].ObserveLate(w.now(holder), item, nil, length/2)
 			w.peers[holder].ahead = 0
 			w.run(length / 2)
 			if r, _ := w.peers[holder].Report(item, 3); r.Epoch != 2 {
@@ -49,7 +50,7 @@ func TestAClaimThatWaitedForEpochsCountsUntilItsOwnWindowEnds(t *testing.T) {
 			w.deliver(item, 1)
 			waited := epochs*length + time.Second
 			w.run(waited)
-			if _, err := w.peers[holder].Claim(w.now(holder), item, waited); err != nil {
+			if _, err := w.peers[holder].ObserveLate(w.now(holder), item, nil, waited); err != nil {
 				t.Fatal(err)
 			}
 			w.run(length / 10)
@@ -62,6 +63,37 @@ func TestAClaimThatWaitedForEpochsCountsUntilItsOwnWindowEnds(t *testing.T) {
 				if holders = len(townHolders(w.tally(2, item, epoch))); holders == 1 || holders == 0 && checks == 0 || checks > 2*window {
 					t.Fatalf("two copies came together, and epoch %d has %d holders", epoch, holders)
 				}
+			}
+		})
+	}
+}
+
+func TestAStampThatExpiredWhileItWaitedCountsInTheWindow(t *testing.T) {
+	const holder, length = 0, 5 * time.Second
+	for name, epochs := range map[string]time.Duration{"just expired": 2, "closed": 4, "gone": 10} {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t, 7, length, func(s *roster.Sizes) { s.Window.Seconds = 160 })
+			item, waited := w.item(evidence.Stamp, 0), epochs*length+time.Second
+			stamp, anothers := w.ReportAt(item, holder, w.wall()).Evidence, w.ReportAt(item, 2, w.wall()).Evidence
+			w.deliver(item, 1)
+			w.run(waited)
+			offer := func(stamp []byte, waited time.Duration) error {
+				_, err := w.peers[holder].ObserveLate(w.now(holder), item, stamp, waited)
+				return err
+			}
+			if offer(anothers, waited) == nil || offer(stamp, waited-2*length) == nil {
+				t.Error("it took a stamp that was false, or had expired before it came")
+			}
+			for range 2 {
+				if err := offer(stamp, waited); err != nil {
+					t.Fatal(err)
+				}
+			}
+			w.run(length / 10)
+			w.restart(holder)
+			w.run(3 * length)
+			if holders := townHolders(w.tally(2, item, w.Genesis.EpochAt(w.wall()))); len(holders) != 2 {
+				t.Errorf("the holders are %v", holders)
 			}
 		})
 	}

@@ -169,9 +169,9 @@ func (l *Liar) Observe(now clock.Time, item evidence.Item, proof []byte) (uint64
 	return epoch, err
 }
 
-// Claim is Observe: a liar takes no care over dates.
-func (l *Liar) Claim(now clock.Time, item evidence.Item, _ time.Duration) (uint64, error) {
-	return l.Observe(now, item, nil)
+// ObserveLate is Observe: a liar takes no care over dates.
+func (l *Liar) ObserveLate(now clock.Time, item evidence.Item, proof []byte, _ time.Duration) (uint64, error) {
+	return l.Observe(now, item, proof)
 }
 
 // Does says whether an attack has named this liar.

@@ -59,7 +59,7 @@ func (m machine) Screen(clock.Time, []evidence.Item, int) error { return nil }
 
 func (m machine) SureOfClock(clock.Time) bool { return !m.unsure }
 
-func (m machine) Claim(now clock.Time, item evidence.Item, waited time.Duration) (uint64, error) {
+func (m machine) ObserveLate(now clock.Time, item evidence.Item, proof []byte, waited time.Duration) (uint64, error) {
 	if m.refusal != nil || m.follows {
 		return 0, m.refusal
 	}

@@ -156,9 +156,9 @@ func (m machine) SureOfClock(clock.Time) bool { return true }
 
 func (m machine) Hasten(evidence.Item) {}
 
-func (m machine) Claim(now clock.Time, item evidence.Item, waited time.Duration) (uint64, error) {
+func (m machine) ObserveLate(now clock.Time, item evidence.Item, proof []byte, waited time.Duration) (uint64, error) {
 	m.f.waited = waited
-	return m.Observe(now, item, nil)
+	return m.Observe(now, item, proof)
 }
 
 func (m machine) Certificate(item evidence.Item) (peer.Certificate, bool) {

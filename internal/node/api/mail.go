@@ -178,10 +178,7 @@ func (s *server) sightingsOf(observations []client.Observation) []sighting {
 func (v *mailView) Observe(observations []client.Observation) []error {
 	sightings := v.server.sightingsOf(observations)
 	for i, o := range observations {
-		if o.Evidence != nil {
-			continue
-		}
-		if sightings[i].came = v.came; v.late {
+		if sightings[i].came = v.came; v.late && o.Evidence == nil {
 			sightings[i].err = errLate
 		}
 	}
