@@ -20,7 +20,7 @@ func eximBefore(t *testing.T, scanPort string, oldNew ...string) *relay {
 	users := putFile(t, r.dir, "passwd", "root:x:0:0::/:/bin/false\nDebian-exim:x:65534:65534::/:/bin/false\n")
 	groups := putFile(t, r.dir, "group", "Debian-exim:x:65534:\n")
 	startDaemon(t, "env", "LD_PRELOAD=libnss_wrapper.so", "NSS_WRAPPER_PASSWD="+users, "NSS_WRAPPER_GROUP="+groups,
-		exim, "-C", config, "-bdf", "-oX", strings.Replace(r.smtp, ":", ".", 1))
+		exim, "-C", config, "-bdf", "-q5s", "-oX", strings.Replace(r.smtp, ":", ".", 1))
 	awaitListening(t, r.smtp)
 	return r
 }

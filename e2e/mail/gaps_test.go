@@ -67,9 +67,6 @@ func TestAMessageThatIsClearedPartlyByFingerprintHasItsDigestCleared(t *testing.
 
 func TestEximsCutthroughPassesNoForgedHeader(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "F57", "it has X-Tallyfold: allowed") {
-		return
-	}
 	store := &relay{t: t, domain: "relay.example", smtp: freeAddress(t), dir: openDir(t), milterAddress: freeAddress(t)}
 	store.startPostfix(relayOptions{})
 	host, port, _ := net.SplitHostPort(store.smtp)
