@@ -86,7 +86,7 @@ func TestAFollowerServesTheListThroughChangesAndFaults(t *testing.T) {
 		t.Errorf("by DNS: %v", err)
 	}
 	if got, err := follower.Observe(ctx, []client.Observation{{Fingerprint: early.fingerprint}}, client.WaitSaved); err != nil ||
-		got.Results[0].Status != client.Popular || got.Results[0].State != client.Unsampled {
+		got.Results[0].Status != client.Popular || got.Results[0].State != "" {
 		t.Errorf("an observation: %+v, %v", got, err)
 	}
 	if output, err := n.tallyfold("", "doctor", "--dir", dir); err != nil {

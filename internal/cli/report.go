@@ -116,9 +116,16 @@ func notTaken(m mailbox.Message, err error) error {
 		return nil
 	case answered && refusal.Code == http.StatusBadRequest:
 		return fmt.Errorf("%s: %s", m.Name, refusal.Message)
+	case answered && refusal.Code == http.StatusConflict:
+		return untilMended{fmt.Errorf("%s: %s", m.Name, refusal.Message)}
 	}
 	return fmt.Errorf("%s: %w; %w", m.Name, err, program.ErrTemporary)
 }
+
+// untilMended has a mail server keep the message, but does not say that waiting helps.
+type untilMended struct{ error }
+
+func (untilMended) Is(target error) bool { return target == program.ErrTemporary }
 
 // eachMessage takes no folder, since a Maildir keeps the inbox and the junk together, and a report cannot be taken back.
 func eachMessage(in io.Reader, files []string, visit func(mailbox.Message) error) error {

@@ -14,6 +14,7 @@ import (
 )
 
 func newRosterSubmit() *cobra.Command {
+	var dir string
 	var api endpoint
 	cmd := &cobra.Command{
 		Use:   "submit FILE",
@@ -24,7 +25,7 @@ func newRosterSubmit() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			node, err := api.connect(nil)
+			node, err := api.connectIn(dir, nil)
 			if err != nil {
 				return err
 			}
@@ -37,6 +38,8 @@ func newRosterSubmit() *cobra.Command {
 		},
 	}
 	apiFlag(cmd, &api)
+	cmd.Flags().StringVar(&dir, "dir", "", "give it to the node that runs in this `folder`")
+	cmd.MarkFlagsMutuallyExclusive("api", "dir")
 	return cmd
 }
 

@@ -52,6 +52,13 @@ func TestTheFeedHasAClearingUnderASchemeThatWasVotedOut(t *testing.T) {
 	}
 }
 
+func TestAListingIsExplainedThoughItsSchemeWasVotedOut(t *testing.T) {
+	p := newPleader(t)
+	p.handler = New(genesis.Defaults(), claimsOnly{p}, p.local)
+	p.expect(t, "GET /v1/items/$A/certificate?scheme=stamp", 200, `"scheme":"stamp"`)
+	p.expect(t, "GET /v1/items/0123456789abcdef0123456789abcdef/certificate?scheme=stamp", 400, "has no scheme")
+}
+
 // crowded notes the most calls that have waited for its machine at once.
 type crowded struct {
 	*fake

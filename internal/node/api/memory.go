@@ -13,7 +13,7 @@ import (
 
 // memory proves the past listing that a lookup would give.
 func (s *server) memory(r *http.Request) (any, error) {
-	item, err := s.pathItem(r)
+	item, err := s.pathListing(r)
 	if err != nil {
 		return nil, err
 	}

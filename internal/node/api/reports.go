@@ -39,7 +39,7 @@ func (s *server) report(r *http.Request) (any, error) {
 }
 
 func (s *server) certificate(r *http.Request) (any, error) {
-	item, err := s.pathItem(r)
+	item, err := s.pathListing(r)
 	if err != nil {
 		return nil, err
 	}

@@ -9,8 +9,10 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/node/remember"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -104,6 +106,28 @@ func parseItem(scheme evidence.Scheme, fingerprint string) (evidence.Item, error
 // pathItem returns the item that a request names by {fingerprint} and ?scheme=.
 func (s *server) pathItem(r *http.Request) (evidence.Item, error) {
 	return s.item(r.PathValue("fingerprint"), r.URL.Query().Get("scheme"))
+}
+
+// pathListing is pathItem, but also takes a scheme that has been voted out, if the item's listing has outlasted it.
+func (s *server) pathListing(r *http.Request) (evidence.Item, error) {
+	item, refusal := s.pathItem(r)
+	scheme, err := evidence.ParseScheme(r.URL.Query().Get("scheme"))
+	if refusal == nil || err != nil {
+		return item, refusal
+	}
+	if item, err = parseItem(scheme, r.PathValue("fingerprint")); err != nil {
+		return "", err
+	}
+	_, listed := s.node.List().Lookup(item)
+	if listed || s.remembers(item) || s.remembers(remember.AsReported(item)) {
+		return item, nil
+	}
+	return "", refusal
+}
+
+func (s *server) remembers(name evidence.Item) bool {
+	_, remembered, _ := s.local.Past.Search(name, time.Now())
+	return remembered
 }
 
 // number returns a parameter's value, or otherwise if it is absent.
