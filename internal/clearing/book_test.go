@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -352,12 +351,23 @@ func TestUndoingAKeyOfTwoEditionsTakesBackNeither(t *testing.T) {
 }
 
 func TestUndoingAFingerprintTwiceLeavesItsFilesRequest(t *testing.T) {
-	if knownbug.Open(t, "F42", `the file's request is gone`) {
-		return
-	}
 	plea, err := newRealm(4).member(0).Revise(nil, start, asks(day, "a", "b"), asks(day, "a"), undoes("a"), undoes("a"))
 	if err == nil && len(plea.Again(start)) == 0 {
 		t.Error("the file's request is gone")
+	}
+}
+
+func TestAnUndoingIsRememberedFromOnePleaToTheNext(t *testing.T) {
+	r := newRealm(4)
+	for _, a := range []Author{r.member(0), r.authority(0)} {
+		plea := rulestest.Must(a.Revise(nil, start, asks(day, "a", "b"), asks(day, "a")))
+		plea = rulestest.Must(a.Revise(rulestest.Must(a.Revise(plea, start, undoes("a"))), start))
+		if _, err := a.Revise(plea, start, undoes("a")); !errors.Is(err, ErrNotAsked) {
+			t.Errorf("undoing it again: %v", err)
+		}
+		if left := rulestest.Must(a.Revise(plea, start, undoes("b"))).Requests; len(left) > 0 {
+			t.Errorf("once the file's is undone, %d requests are left", len(left))
+		}
 	}
 }
 

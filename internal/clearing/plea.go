@@ -190,8 +190,14 @@ type Author struct {
 // Revise returns the plea that follows last, which may be nil. It leaves out what has expired.
 func (a Author) Revise(last *Plea, now time.Time, changes ...Change) (*Plea, error) {
 	last = cmp.Or(last, &Plea{})
-	requests := last.Standing(now)
+	requests, lone := last.Standing(now), loneKeys(last.Requests)
 	for _, c := range changes {
+		if err := c.checkRepeat(endedKeys(lone, requests), requests); err != nil {
+			return nil, err
+		}
+		if len(c.Keys) == 1 && !c.Undo {
+			lone = append(lone, c.Keys[0])
+		}
 		if a.Signer.IsAuthority() {
 			c.Under = a.Roster
 		}
@@ -199,6 +205,9 @@ func (a Author) Revise(last *Plea, now time.Time, changes ...Change) (*Plea, err
 		if requests, err = c.applyTo(requests); err != nil {
 			return nil, err
 		}
+	}
+	for _, key := range endedKeys(lone, requests) {
+		requests = append(requests, Request{Keys: []string{key}, Under: a.Roster}) // It has long expired.
 	}
 	// The clock puts it after editions that the signer has forgotten.
 	return a.sign(Edition{Roster: max(a.Roster, last.Edition.Roster), Serial: a.serialAfter(last.Edition, now)}, requests)

@@ -138,3 +138,25 @@ func ownKey(requests []Request, i int) string {
 		return lo.CountBy(requests, func(r Request) bool { return slices.Contains(r.Keys, key) }) == 1
 	})
 }
+
+// loneKeys returns those that are or were asked for by themselves.
+func loneKeys(requests []Request) []string {
+	return lo.FilterMap(requests, func(r Request, _ int) (string, bool) { return r.Keys[0], len(r.Keys) == 1 })
+}
+
+// endedKeys returns the lone keys that now only a message's request has. A plea keeps them, or a repeated undoing would take that back too.
+func endedKeys(lone []string, standing []Request) []string {
+	return lo.Filter(lo.Without(lo.Uniq(lone), loneKeys(standing)...), func(key string, _ int) bool {
+		return slices.ContainsFunc(standing, func(r Request) bool { return slices.Contains(r.Keys, key) })
+	})
+}
+
+// checkRepeat refuses an undoing of a lone key that has ended already, if that would take back a message's request.
+func (c Change) checkRepeat(ended []string, standing []Request) error {
+	having := lo.Filter(standing, func(r Request, _ int) bool { return c.within(r) })
+	if !c.Undo || len(c.Keys) > 1 || len(having) != 1 || !slices.Contains(ended, c.Keys[0]) {
+		return nil
+	}
+	return fmt.Errorf("%w: your request for %x alone has ended; to take back the message that has it too, give its file, or %x",
+		ErrNotAsked, c.Keys[0], lo.LastOrEmpty(lo.Without(having[0].Keys, ended...)))
+}

@@ -112,7 +112,7 @@ func showAsked(change clearing.Change) func(io.Writer, client.ClearingCertificat
 		if change.Undo {
 			fmt.Fprintf(w, "Undone:\t%s\n", c.Fingerprint)
 			if c.Own {
-				fmt.Fprintln(w, "Still asked:\tby another request of yours; undo that fingerprint to end it")
+				fmt.Fprintln(w, "Still asked:\tby another request of yours; undo its file or fingerprint to end it")
 			}
 		} else {
 			fmt.Fprintf(w, "Asked:\t%s, of %d keys in all, until %s\n", c.Fingerprint, len(change.Keys), minute(time.Unix(change.Until, 0)))
