@@ -32,12 +32,13 @@ var errUnsureWrapping = errors.New("it encloses a message as SpamAssassin does, 
 // Open is how every command reads one. A wrapping that was itself scored came from outside, and stays on.
 func Open(raw []byte) (Saved, error) {
 	s := Saved{Raw: raw, Envelope: mailbox.Describe(raw)}
+	s = s.asScored(s.Verdict())
 	for range maxWrappings {
 		raw, wraps := fingerprint.Unwrapped(s.Raw)
 		if !wraps {
 			break
 		}
-		inner := Saved{Raw: raw, Envelope: mailbox.Describe(raw)}
+		inner := Saved{Raw: raw, Envelope: mailbox.Describe(raw)}.asScored(s.Verdict())
 		var unsure error
 		if s.BySMTP && !inner.has(s.Milters.Fingerprint) { // SpamAssassin's own has not been sent, and a sender can forge its header.
 			unsure = errUnsureWrapping
@@ -57,6 +58,20 @@ func Open(raw []byte) (Saved, error) {
 		s = inner
 	}
 	return s, nil
+}
+
+// asScored rejoins long lines, if the verdict shows that they were folded only after the scan.
+func (s Saved) asScored(v mailbox.Verdict) Saved {
+	joined := Saved{mailbox.Unfolded(s.Raw), s.Envelope}
+	if len(joined.Raw) < len(s.Raw) && joined.fits(v) && !s.fits(v) {
+		return joined
+	}
+	return s
+}
+
+func (s Saved) fits(v mailbox.Verdict) bool {
+	whole, _ := fingerprint.SpamKeys(signedBy("", fingerprint.Read(s.Raw)))
+	return s.has(v.Fingerprint) && strings.HasPrefix(hex.EncodeToString(whole), v.Whole)
 }
 
 // isKey says whether a header's fingerprint was made by this recipe.

@@ -30,8 +30,7 @@ var junkField = regexp.MustCompile(`(?i)^(` + strings.Join([]string{
 	`X-MS-Exchange-Organization-SCL:\s*[5-9]`,
 	`X-(Mozilla-Keys|Keywords):(.*[\s,])?\$?junk\b`,
 	// Mail that was deleted or moved, as junk is, and is still in the file.
-	`X-Mozilla-Status:\s*[0-9a-f]{3}[89a-f]\b`,
-	`X-Status:\s*[AFT]*D[AFT]*\s*$`,
+	mailbox.DeletedField,
 }, "|") + `)`)
 
 // ourRule is one of a filter's that scored on our word.

@@ -42,33 +42,15 @@ type Envelope struct {
 	Submitted bool
 }
 
-var (
-	withSMTP   = regexp.MustCompile(`(?i)\swith\s+\w*smtp`)
-	byServer   = regexp.MustCompile(`(^|\s)by\s+\S+`)
-	byUser     = regexp.MustCompile(`(?i)\swith\s+(\w*smtps?a|local)\b|\(Postfix, from userid`)
-	byLoopback = regexp.MustCompile(`^from\s+\S+\s+\((\S+\s+)?\[(127\.|IPv6:::1\])`)
-)
-
-// isSubmitted looks for a user's hop, below none but those by which that same server had the message back from a filter.
-func isSubmitted(received []string) bool {
-	server := ""
-	for _, hop := range received {
-		switch by := strings.TrimSpace(byServer.FindString(hop)); {
-		case byUser.MatchString(hop):
-			return server == "" || by == server
-		case !withSMTP.MatchString(hop):
-		case !byLoopback.MatchString(hop):
-			return false
-		case server == "":
-			server = by
-		}
-	}
-	return false
+// readHeader reads as far as that is well formed.
+func readHeader(raw []byte) textproto.Header {
+	h, _ := textproto.ReadHeader(bufio.NewReader(io.LimitReader(bytes.NewReader(raw), maxHeaderBytes)))
+	return h
 }
 
 // Describe reads a message's header, as far as it is well formed.
 func Describe(raw []byte) Envelope {
-	h, _ := textproto.ReadHeader(bufio.NewReader(io.LimitReader(bytes.NewReader(raw), maxHeaderBytes)))
+	h := readHeader(raw)
 	e := Envelope{
 		From:    strings.ToLower(Authors(h.Get("From"))),
 		Subject: decoded(h.Get("Subject")),

@@ -29,14 +29,26 @@ type Message struct {
 	// Loose says that its separator in an mbox follows no blank line, or has a byte order mark. Some writers do not
 	// escape such a line, so the message may be a part of the one before. Last says that it ends its file.
 	Loose, Last bool
+	inMbox      bool
 }
 
-// Deleted says whether a Maildir has flagged the message for removal.
-func (m Message) Deleted() bool { return trashFlag.MatchString(m.Name) }
+// DeletedField is a pattern for the field, as "name: value", by which an mbox says that a message has been deleted or moved.
+const DeletedField = `X-Mozilla-Status:\s*[0-9a-f]{3}[89a-f]\b|X-Status:\s*[AFT]*D[AFT]*\s*$`
+
+// Deleted says whether its mailbox has flagged the message for removal. Outside an mbox, such a field is the sender's.
+func (m Message) Deleted() bool {
+	if !m.inMbox {
+		return trashFlag.MatchString(m.Name)
+	}
+	h := readHeader(m.Raw)
+	says := func(name string) bool { return deletedField.MatchString(name + ":" + h.Get(name)) }
+	return trashFlag.MatchString(m.Name) || says("X-Mozilla-Status") || says("X-Status")
+}
 
 var (
-	trashFlag = regexp.MustCompile(`[:;!]2,[A-S]*T[A-Za-z]*$`)
-	field     = regexp.MustCompile(`^[A-Za-z][\w.-]* ?:`)
+	deletedField = regexp.MustCompile(`(?i)` + DeletedField)
+	trashFlag    = regexp.MustCompile(`[:;!]2,[A-S]*T[A-Za-z]*$`)
+	field        = regexp.MustCompile(`^[A-Za-z][\w.-]* ?:`)
 	// index is a file that a mail program keeps beside a mailbox, and that a shell's * would name too.
 	index = regexp.MustCompile(`^(\.|dovecot|courier|maildir|subscriptions$)|\.(msf|dat|lock)$`)
 )
@@ -152,7 +164,8 @@ func Split(r io.Reader, name string, visit func(Message) error) error {
 func split(in *bufio.Reader, m Message, visit func(Message) error) (err error) {
 	box := &mbox{Reader: in}
 	next := box.next
-	if start, _ := in.Peek(startBytes); !isMbox(start) {
+	start, _ := in.Peek(startBytes)
+	if m.inMbox = isMbox(start); !m.inMbox {
 		next = func() (raw []byte, more bool, err error) {
 			raw, err = io.ReadAll(io.LimitReader(in, MaxMessageBytes))
 			return raw, false, err

@@ -9,6 +9,7 @@ import (
 	"compress/gzip"
 	"fmt"
 	"io"
+	"slices"
 
 	"tallyfold.org/tallyfold/internal/plaintext"
 )
@@ -71,4 +72,24 @@ type lineFeeds struct{ io.Reader }
 func (r lineFeeds) Read(p []byte) (int, error) {
 	n, err := r.Reader.Read(p)
 	return copy(p, bytes.ReplaceAll(p[:n], []byte("\r"), []byte("\n"))), err
+}
+
+// foldedLengths are those at which Postfix has by default broken a line as it passes mail on. It begins the rest with a space.
+var foldedLengths = []int{998, 990}
+
+// Unfolded returns a copy of a message without such breaks.
+func Unfolded(raw []byte) []byte {
+	joined, breakBytes := make([]byte, 0, len(raw)), 0
+	for line := range bytes.Lines(raw) {
+		if breakBytes > 0 && line[0] == ' ' {
+			joined = append(joined[:len(joined)-breakBytes], line[1:]...)
+		} else {
+			joined = append(joined, line...)
+		}
+		breakBytes = 0
+		if length := len(bytes.TrimRight(line, "\r\n")); slices.Contains(foldedLengths, length) {
+			breakBytes = len(line) - length
+		}
+	}
+	return joined
 }

@@ -34,6 +34,9 @@ const (
 	maxRereadBytes = 256 << 20
 )
 
+// contentTimeout is what docs/postfix.md gives Postfix.
+const contentTimeout = 30 * time.Second
+
 // ways has them by the milter_macro_daemon_name of an smtpd.
 var ways = map[string]site.Way{"INBOUND": site.Inbound, "ACCEPTED": site.Accepted}
 
@@ -166,6 +169,7 @@ func (s *session) EndOfMessage(m protocol.Modifier) (*protocol.Response, error) 
 		return protocol.RespAccept, s.replaceHeaders(m, earlier.Result)
 	}
 	s.message.SetQueueID(s.arrival.Server, s.arrival.QueueID)
+	s.message.SetPatience(contentTimeout)
 	result := s.config.Scanner.Scan(log, s.message)
 	action := s.config.actionFor(result)
 	log.Info("message", "action", action, "outcome", result.String())

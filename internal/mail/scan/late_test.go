@@ -2,8 +2,10 @@ package scan
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -180,5 +182,19 @@ func TestWaitingMailLeavesHalfOfTheFreeDisk(t *testing.T) {
 		if s.fits(free) != fits {
 			t.Errorf("with %d KiB and %d files free, one more fits: %v", free.Bavail, free.Ffree, !fits)
 		}
+	}
+}
+
+func TestMailWhoseFilterHasGivenUpIsNotedAsUnanswered(t *testing.T) {
+	for waited, want := range map[time.Duration]int32{5 * time.Second: 0, 7 * time.Second: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			node := &absentNode{}
+			message, sender := io.Pipe()
+			time.AfterFunc(waited, func() { io.WriteString(sender, plain); sender.Close() })
+			New(configFor(node)).answer(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/scan", message), quiet)
+			if time.Sleep(time.Minute); node.late.Load() != want {
+				t.Errorf("after %v, %d are noted as unanswered", waited, node.late.Load())
+			}
+		})
 	}
 }

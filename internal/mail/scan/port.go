@@ -25,6 +25,8 @@ const (
 	maxRequestHeaderBytes = 64 << 10
 	// slowClient is how long a filter may take over a message, or stay idle.
 	slowClient = 30 * time.Second
+	// filtersPatience is that of each recipe in contrib.
+	filtersPatience = 6 * time.Second
 	// drain is how long the requests in hand get to finish.
 	drain = 5 * time.Second
 )
@@ -63,6 +65,7 @@ func (s *Scanner) answer(w http.ResponseWriter, r *http.Request, log *slog.Logge
 	in := s.Receive()
 	defer in.Reset()
 	in.Date(time.Now().Add(-access.Waited(r)))
+	in.SetPatience(filtersPatience)
 	in.setEnvelope(r.Header)
 	if err := copyMessage(in, r.Body); err != nil {
 		http.Error(w, "the message was cut short", http.StatusBadRequest)

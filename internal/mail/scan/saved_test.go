@@ -23,22 +23,28 @@ func (*trustingNode) ReportSpam(_ context.Context, r client.SpamReport) (client.
 func TestMailThatCameAsKnownOrAllowedIsNotReported(t *testing.T) {
 	const allowed, known = "X-Tallyfold: allowed; reason=client\r\n", "X-Tallyfold: known; signer=mail.watches.example\r\n"
 	const submitted = "Received: from [192.0.2.9] by mx with esmtpsa id 1\r\n"
+	const sendmail = "Received: by mx (Postfix, from userid 8) id 2\r\n"
 	broken := strings.Replace(signedBy("watches.example", "Bcc: a@b.example\r\n"+plain), "Bcc: a@b.example\r\n", "", 1)
 	for name, tc := range map[string]struct {
 		message  string
 		envelope http.Header
 		want     string
 	}{
-		"allowed":                     {allowed + plain, nil, client.Allowed},
-		"without a field that it had": {known + broken, nil, client.Known},
-		"a user's":                    {"X-Spam-Tallyfold: uncounted; reason=own\r\n" + plain, nil, client.Uncounted},
-		"scanned by its sender too":   {allowed + "X-Spam-Tallyfold: not_popular; fingerprint=ab\r\n" + plain, nil, client.Allowed},
-		"a user's, with no header":    {submitted + plain, nil, client.Uncounted},
-		"another site's user's":       {"Received: from a.example ([192.0.2.7]) by mx with ESMTP\r\n" + submitted + plain, nil, client.Taken},
-		"the same, by a proxy":        {"Received: from a.example ([127.0.0.1]) by ours with ESMTP\r\n" + submitted + plain, nil, client.Taken},
-		"never signed":                {known + plain, nil, client.Taken},
-		"straight from its sender":    {allowed + plain, http.Header{"Client-Ip": {"192.0.2.7"}}, client.Taken},
-		"SpamAssassin says otherwise": {"X-Spam-Tallyfold: popular; fingerprint=ab\r\n" + allowed + plain, nil, client.Taken},
+		"allowed":                      {allowed + plain, nil, client.Allowed},
+		"without a field that it had":  {known + broken, nil, client.Known},
+		"a user's":                     {"X-Spam-Tallyfold: uncounted; reason=own\r\n" + plain, nil, client.Uncounted},
+		"scanned by its sender too":    {allowed + "X-Spam-Tallyfold: not_popular; fingerprint=ab\r\n" + plain, nil, client.Allowed},
+		"a user's, with no header":     {submitted + plain, nil, client.Uncounted},
+		"another site's user's":        {"Received: from a.example ([192.0.2.7]) by mx with ESMTP\r\n" + submitted + plain, nil, client.Taken},
+		"the same, by a proxy":         {"Received: from a.example ([127.0.0.1]) by ours with ESMTP\r\n" + submitted + plain, nil, client.Taken},
+		"a user's, by a private host":  {"Received: from mx (unknown [10.0.0.2]) by ours with ESMTP\r\n" + submitted + plain, nil, client.Uncounted},
+		"a user's, by a public host":   {"Received: from mx (b.us.example [192.0.2.7]) by a.us.example with ESMTP\r\n" + submitted + plain, nil, client.Uncounted},
+		"by a host that only says so":  {"Received: from b.us.example (unknown [192.0.2.7]) by a.us.example with ESMTP\r\n" + submitted + plain, nil, client.Taken},
+		"a user's, back from a filter": {sendmail + sendmail + plain, nil, client.Uncounted},
+		"a stranger's, back likewise":  {sendmail + "Received: from a.example ([192.0.2.7]) by mx with ESMTP\r\n" + plain, nil, client.Taken},
+		"never signed":                 {known + plain, nil, client.Taken},
+		"straight from its sender":     {allowed + plain, http.Header{"Client-Ip": {"192.0.2.7"}}, client.Taken},
+		"SpamAssassin says otherwise":  {"X-Spam-Tallyfold: popular; fingerprint=ab\r\n" + allowed + plain, nil, client.Taken},
 	} {
 		got, err := New(configFor(&trustingNode{})).reportSpam(t.Context(), strings.NewReader(tc.message), tc.envelope)
 		if err != nil || !strings.HasPrefix(got, tc.want) {

@@ -101,11 +101,16 @@ func (s *Scanner) Scan(log *slog.Logger, in *Incoming) (r Result) {
 	in.Date(time.Now())
 	m, _ := s.read(in)
 	// By the wall clock as it is now, which may have been put right meanwhile.
-	judgement, err := s.ask(log, m, time.Now().Add(-time.Since(in.came)))
+	at := time.Now().Add(-time.Since(in.came))
+	judgement, err := s.ask(log, m, at)
 	if err != nil {
 		s.node.Store(nil)
 		log.Warn("no answer from the node; try `tallyfold doctor`", "error", err)
 		return withStatus(client.Unavailable, "")
+	}
+	if in.overdue() {
+		m.Unanswered = true
+		s.keep(log, m, at)
 	}
 	if judgement.Unreported != "" {
 		s.node.Store(nil)
