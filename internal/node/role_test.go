@@ -91,7 +91,7 @@ var errPassedOn = errors.New("the member has it")
 func (m joined) Standing() peer.Standing                                   { return m.standing }
 func (m joined) Observe(clock.Time, evidence.Item, []byte) (uint64, error) { return 0, errPassedOn }
 
-func (m joined) Claim(clock.Time, evidence.Item, time.Duration) (uint64, error) {
+func (m joined) ObserveLate(clock.Time, evidence.Item, []byte, time.Duration) (uint64, error) {
 	return 0, errPassedOn
 }
 
@@ -132,6 +132,21 @@ func TestMailIsDiscardedOnlyWhileItSurelyWouldNotCount(t *testing.T) {
 			if _, err := as.ObserveLate(now, "", nil, 0); tc.discards && err != nil || !tc.discards && !errors.Is(err, refusal) {
 				t.Errorf("%s, a claim, as %T: %v", tc.name, as, err)
 			}
+		}
+	}
+}
+
+func TestAMemberThatIsComingBackDiscardsNoMail(t *testing.T) {
+	w := rulestest.Must(founding.New(rand.Reader, genesisFromNow(), roster.DefaultSizes(5, 0, 0), 5, nil))
+	key := rulestest.Must(sig.Generate(rand.Reader))
+	back := rulestest.Must(w.Next(w.Roster, 10, func(d *roster.Draft) {
+		d.Join(key.Public(), sig.NewEd25519().VoteKey(key), "joiner.invalid:7400")
+	}))
+	back.Former = []roster.FormerKey{{Key: key.Public()}}
+	m := joined{first: w.Roster, second: back, standing: peer.Standing{Epoch: 9, HeardUntil: time.Hour, CurrentUntil: time.Hour}}
+	for _, as := range []peer.Machine{applicant{m, w.Genesis, []*sig.PrivateKey{key}}, role{member: true, id: 5}.welcome(m, w.Genesis, 9)} {
+		if _, err := as.ObserveLate(clock.Time{Wall: w.Genesis.StartOf(9), Mono: time.Minute}, "", nil, 0); err == nil {
+			t.Errorf("as %T it discards a claim", as)
 		}
 	}
 }

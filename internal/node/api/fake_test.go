@@ -29,6 +29,7 @@ import (
 
 // fake is a node in epoch 7 that lists $A and $B, and has saved its report of $A. No member answers about $C.
 type fake struct {
+	discards bool
 	handler  http.Handler
 	standing peer.Standing
 	list     *list.List
@@ -139,6 +140,9 @@ func (m machine) Status(clock.Time) peer.Status {
 func (m machine) Observe(_ clock.Time, item evidence.Item, proof []byte) (uint64, error) {
 	if item.Scheme() == evidence.Stamp && string(proof) != "ok" {
 		return 0, errors.New("forged")
+	}
+	if m.f.discards {
+		return 0, nil
 	}
 	m.f.accepted = true
 	return 7, m.f.observeErr

@@ -15,6 +15,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clearing"
+	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 	"tallyfold.org/tallyfold/internal/mail/judge"
@@ -190,6 +191,9 @@ func (v *mailView) Observe(observations []client.Observation) []error {
 	}
 	failures := make([]error, len(sightings))
 	for i, o := range sightings {
+		if v.kept && o.err == nil && o.epoch == 0 && !v.server.local.OnlyFollows { // It may be from before the node was dropped.
+			o.err = fmt.Errorf("%w: its mail does not count yet; %w", peer.ErrNoEpoch, judge.ErrPutOff)
+		}
 		failures[i] = cmp.Or(o.err, err)
 		v.counted = v.counted || o.err == nil && o.epoch != 0
 	}

@@ -140,3 +140,14 @@ func TestKeptMailIsAnsweredAndNotedOnlyOnceItIsOnDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAFollowerDiscardsKeptMail(t *testing.T) {
+	for follows, want := range map[bool]int{false: http.StatusServiceUnavailable, true: http.StatusOK} {
+		f := newFake()
+		f.discards, f.local.OnlyFollows = true, follows
+		f.handler = New(genesis.Defaults(), f, f.local)
+		if w := f.call(`POST /v1/mail {"keys":[{"fingerprint":"$A"}],"kept":true}`); w.Code != want {
+			t.Errorf("it only follows: %v. Got %d %s", follows, w.Code, w.Body)
+		}
+	}
+}
