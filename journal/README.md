@@ -207,6 +207,12 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | K3, K40 | [A claim was confirmed before it had a date](bugs/a-claim-was-confirmed-without-a-date.md) |
 | Y40 | [Copies that met within the window are not listed if a cut outlasts the first](bugs/a-cut-outlasts-the-first-copies.md) |
 | U130, part of U13 | [A Pyzor digest gives a short code away](bugs/a-digest-gives-a-short-code-away.md) |
+| F80 | [A folded line changed the key of a spam report](bugs/a-folded-line-changed-a-reports-key.md) |
+| F81 | [Rescued mail in an mbox was reported as spam](bugs/rescued-mail-in-an-mbox-was-reported.md) |
+| F82 | [A result that came too late was noted as delivered](bugs/a-late-result-was-noted-as-delivered.md) |
+| F83, F85 | [`report` mistook users' mail for strangers', and the reverse](bugs/stored-mail-was-taken-for-the-wrong-senders.md) |
+| F84 | [A returning member discarded its milter's mail](bugs/a-returning-member-discarded-kept-mail.md) |
+| U35 | [Four small answers misled](bugs/small-misleading-answers.md) |
 | F49 | [A fingerprint clears no Pyzor digest](bugs/a-fingerprint-clears-no-digest.md) |
 | Y41 | [A further stamped copy does not list an item again](bugs/a-further-copy-lists-nothing.md) |
 | H16 | [A new roster version hid the loss of reports](bugs/a-new-version-hid-a-loss.md) |

@@ -65,16 +65,31 @@ func TestAMessageThatIsClearedPartlyByFingerprintHasItsDigestCleared(t *testing.
 	}
 }
 
-func TestEximsCutthroughPassesNoForgedHeader(t *testing.T) {
-	t.Parallel()
+// headerAfterCutthrough returns our header of a message that Exim has passed on with cutthrough_delivery.
+func headerAfterCutthrough(t *testing.T, message string) string {
 	store := &relay{t: t, domain: "relay.example", smtp: freeAddress(t), dir: openDir(t), milterAddress: freeAddress(t)}
 	store.startPostfix(relayOptions{})
 	host, port, _ := net.SplitHostPort(store.smtp)
 	exim := eximBefore(t, freeAddress(t), "transport = inbox", "transport = onward", "acl_smtp_rcpt = accept", "acl_smtp_rcpt = cut",
 		"begin acl\n", "begin acl\ncut:\n accept control = dkim_disable_verify\n control = cutthrough_delivery\n",
 		"begin transports\n", "begin transports\nonward:\n driver = smtp\n allow_localhost\n hosts = "+host+"\n port = "+port+"\n")
-	exim.send("reader", "X-Tallyfold: allowed\n"+letter("watches.example", 0, pitch))
-	if got := ourHeader.FindString(store.collect(1)[0]); strings.Contains(got, "allowed") {
-		t.Errorf("it has %s", got)
+	exim.send("reader", message)
+	return ourHeader.FindString(store.collect(1)[0])
+}
+
+func TestEximsCutthroughPassesNoForgedHeader(t *testing.T) {
+	t.Parallel()
+	if got := headerAfterCutthrough(t, "X-Tallyfold: allowed\n"+letter("watches.example", 0, pitch)); !strings.Contains(got, "unavailable") {
+		t.Errorf("it has %q", got)
+	}
+}
+
+func TestEximsCutthroughGivesMailItsHeader(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "F57", "it has no header") {
+		return
+	}
+	if headerAfterCutthrough(t, letter("watches.example", 0, pitch)) == "" {
+		t.Error("it has no header")
 	}
 }

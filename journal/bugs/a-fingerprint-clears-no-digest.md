@@ -6,4 +6,5 @@
 
 **Cause.** The digest is a key of its own, and had one asker.
 
-**Open.** To clear it on that one's word would let a liar attach any spam's digest to a cleared letter. `TestAMessageThatIsClearedPartlyByFingerprintHasItsDigestCleared` is expected to fail.
+**Open: two promises conflict.** Honest members ask for the key K, and one more member for K and a digest D. If that one is honest, D is the letter's, and a cleared message must be no hit. If it lies, D is a spam's, and a third of the members must clear nothing.
+No node has the text, and neither hash gives the other, so every node sees the same in both cases. `TestAMessageThatIsClearedPartlyByFingerprintHasItsDigestCleared` is expected to fail.

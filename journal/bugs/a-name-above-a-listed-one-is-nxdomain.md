@@ -8,7 +8,7 @@
 
 **Fix.** The port keeps the endings of long fingerprints, listed or remembered by name, and answers NOERROR with no address for those.
 
-**What remains.** A listing that was fetched from others has only a hash, so its ending is unknown. The manual's cut at 63 has no such trouble at a node. The file for rbldnsd is unchanged, and has no name above a key of over 63 digits.
+**What remains.** A listing that was fetched from others has only a hash, so its ending is unknown. To learn it takes a new protocol, with names in a summary's notes. The only other way is to answer NXDOMAIN for no short fingerprint, which the manual promises for all that are unlisted. The manual's cut at 63 has no such trouble at a node. The file for rbldnsd is unchanged, and has no name above a key of over 63 digits.
 
 **Tests.** `TestANameAboveAListedOneExists` (internal/mail/dnslist), `TestAnItemEndsALongerOneOnceThatIsListed`, `TestAnItemEndsALongerOneThatIsRemembered`, `TestAnItemEndsALongerOneFromBeforeTheStart` (internal/mail/inlet).
 

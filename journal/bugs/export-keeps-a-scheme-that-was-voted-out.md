@@ -8,7 +8,8 @@
 
 **Fix.** Names of other schemes are dropped, with their hashes.
 
-**What remains.** A hash with no name does not show its scheme, and stays for up to a week.
+**What remains.** A hash with no name does not show its scheme, and stays for up to a week. A reader that looks only under the network's schemes never meets it.
+To leave it out takes a new protocol: a summary's note, which heads vouch for, has only a hash, an epoch and a count. To drop all hashes from before the vote would lose true listings of the other scheme.
 
 **Tests.** `TestASchemeThatWasVotedOutIsLeftOut` (internal/export).
 

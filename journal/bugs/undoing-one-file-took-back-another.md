@@ -14,4 +14,5 @@ A file's keys have changed since 32c8f12, so a request from then looked like ano
 
 **Cost.** A message that was cleared both by its file and by its fingerprint takes two undoings.
 
-**Open (F42).** The second of those looks just like a repeat of the first, as after a timeout. To refuse it would leave no way to undo a file that is gone, by the key that `clear` printed. `TestUndoingAFingerprintTwiceLeavesItsFilesRequest` is expected to fail.
+**The second of those looked just like a repeat of the first (F42),** as after a timeout. A plea now keeps an ended request for a lone key, as an expired one, while a file's request has that key too. A repeat is then refused, and the error names another key by which to undo a file that is gone. The plea's format is as it was.
+The tests are `TestUndoingAFingerprintTwiceLeavesItsFilesRequest` and `TestAnUndoingIsRememberedFromOnePleaToTheNext`.
