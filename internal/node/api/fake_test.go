@@ -141,10 +141,10 @@ func (m machine) Observe(_ clock.Time, item evidence.Item, proof []byte) (uint64
 	if item.Scheme() == evidence.Stamp && string(proof) != "ok" {
 		return 0, errors.New("forged")
 	}
+	m.f.accepted = true
 	if m.f.discards {
 		return 0, nil
 	}
-	m.f.accepted = true
 	return 7, m.f.observeErr
 }
 
