@@ -190,7 +190,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 
 | | Open |
 |---|---|
-| Y62 | [Founders that never start keep others catching up](bugs/absent-founders-keep-others-catching-up.md) |
+| Y62 | [Founders that never start kept others catching up](bugs/absent-founders-keep-others-catching-up.md) |
 | Y63, Y65 | [A new majority waits for the old one](bugs/a-new-majority-waits-for-the-old-one.md) |
 | Y64 | [A node that caught up skipped the lease](bugs/a-node-that-caught-up-skipped-the-lease.md) |
 | Y61 | [A restart put held listings in the memory](bugs/a-restart-put-held-listings-in-the-memory.md) |

@@ -1,12 +1,20 @@
-# Founders that never start keep others catching up (Y62)
-
-**Open.** `TestFoundersThatNeverStartKeepNobodyCatchingUp` (internal/lab/ambush) is expected to fail, but its wait is over by the eighth epoch. `TestACommitteeOfLateFoundersCatchesUpThoughTwoNeverStart` shows the one that lasts.
+# Founders that never start kept others catching up (Y62)
 
 **Found by** a model that tested the core's fixes on real processes, and had not written them.
 
-**How it showed.** Four to eight of 50 founders never started. From one to all of the rest were still not ready after 40 to 100 s, and up to 20 of 20 tallies were stale. Lookups worked. It depends on the seed, and needs no late start.
+**How it showed.** Four to eight of 50 founders never started. From one to all of the rest were still not ready after 40 to 100 s, and up to 20 of 20 tallies were stale. Lookups worked. It depended on the seed, and needed no late start.
 
-**Cause.** A keeper wants half of its committee whole, or all of its mates level. A founder that finds the network at work is not whole, since it may be a snapshot from before its first run (W3). In the second test, eight such keepers are level with all ten mates that run, but only three of those vouch.
-The tester also saw it before W3's fix, which this does not explain.
+**Causes.** Founders caught up by the rules for members that come back.
 
-**Fix.** None has been made. To trust late founders would give a low count where such snapshots, and members that are away, had signed a report's receipt.
+- A keeper wanted half of its committee whole. A founder that finds the network at work is not, since it may be a snapshot from before its first run (W3).
+- It wanted a third of its other partners. Among 50 it has three, and all may be absent.
+- A member supposed that almost a third of its mates had lost their disks, and so waited five epochs.
+
+**Fix.** A founder that has been connected since the network's first update has missed nothing. It has caught up once it is level with a majority of its committee that know of no loss. A later founder needs the same, and one of those to have caught up. That holds in its first run only, under the first version.
+
+**Cost.** A founder that is such a snapshot can be misled by one lying mate, if the other signers of a report are all away. A liar could already do as much by signing the receipt itself (P16).
+A backup from before the first run passes for a founder, if all that it meets were cut off from their start, and no update is left. A snapshot always did: that is just a founding (D46).
+
+**What is left** belongs to [J44](slow-reboots-leave-tallies-stale.md). Late founders whose folders are copies look just like restored ones, and still wait for half of their committee. So do any, if all the mates that came in time have restarted before a majority was there.
+
+**Tests,** in `internal/lab/ambush`: `TestFoundersThatNeverStartKeepNobodyCatchingUp`, `TestACommitteeOfLateFoundersCatchesUpThoughTwoNeverStart`, `TestEveryCommitteeWithAMajorityOfItsFoundersCatchesUp`, `TestFoundersWithCopiedFoldersCatchUpThoughTwoNeverStart` and `TestFoundersThatWereCutOffFromTheStartSignNoLowCount`.

@@ -8,6 +8,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/member"
+	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/core/route"
 	"tallyfold.org/tallyfold/internal/core/verdict"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -29,6 +30,11 @@ type memory struct {
 	late bool
 	// founding says that the peer takes this for a founder's first start, and has yet to be current.
 	founding bool
+	founder  role.Founding
+	// settled says that it has caught up since the start.
+	settled bool
+	// workedAt is the time of the earliest update that it has had, and apartAt when it was last not connected.
+	workedAt, apartAt time.Time
 	// restored has the epoch of the last start whose log may have been old, whichever versions that knew of.
 	restored  wire.Period
 	soundness soundness
@@ -88,6 +94,9 @@ func (p *Peer) mayHaveSavedEarly(t *term) bool {
 
 func (p *Peer) noteUpdate(made time.Time) {
 	p.memory.late = p.memory.late || made.Add(clock.Skew).Before(started(p.now.Time))
+	if p.memory.workedAt.IsZero() || made.Before(p.memory.workedAt) {
+		p.memory.workedAt = made
+	}
 	if p.memory.late && p.memory.founding {
 		p.doubtFirstStart()
 	}
@@ -105,11 +114,29 @@ func (p *Peer) doubtFirstStart() {
 func (p *Peer) noteCaughtUp(t *term) {
 	epoch := p.feed.Standing.Epoch
 	p.noteFounding(p.rosters.At(p.now.Epoch))
+	p.judgeFounder(t)
 	if t.kept = t.kept || t.member.Batches.Complete; t.kept && epoch > t.notedIn && !t.member.Unconfirmed() {
 		if _, ok := p.disk.Append(wire.Message{Kind: caughtUpNote, Period: t.rules.Period(epoch)}); ok {
 			t.notedIn = epoch
 			p.memory.takeNote(epoch)
 		}
+	}
+}
+
+// judgeFounder notes how a founder has come to its network.
+func (p *Peer) judgeFounder(t *term) {
+	m := &p.memory
+	if !p.now.Connected || p.now.ClockIsWrong {
+		m.apartAt = p.now.Wall
+	}
+	m.settled = m.settled || t.member.Batches.Complete && (t.keeper == nil || t.keeper.CaughtUp())
+	copied := len(m.noted) == 0 && !m.late && !p.cfg.Wiped && m.restored.Epoch == 0 // A copy of its folder shows no first start.
+	switch m.founder = 0; {
+	case m.settled || p.inForce().version() > 1:
+	case (p.cfg.FirstStart || copied) && p.current && !m.apartAt.After(m.workedAt.Add(clock.Skew)):
+		m.founder = role.InTime
+	case p.cfg.FirstStart:
+		m.founder = role.Late
 	}
 }
 

@@ -33,6 +33,7 @@ func (k *Keeper) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
 	})
 	mates, others := k.partners[:len(k.seat.Router.Mates)], k.partners[len(k.seat.Router.Mates):]
 	fetched := k.enough(now, mates) && lo.CountBy(others, k.vouches) >= len(others)/3 || lo.CountBy(k.partners, k.isLevel) == len(k.partners)
+	fetched = fetched || k.founded(now, mates)
 	expired := waited > time.Duration(k.seat.Rules.Reach()+keptEpochs)*k.seat.EpochLength()
 	if fetched && (awaited == 0 || waited > patience) || expired {
 		k.caughtUp, k.levelIn, k.roundAt, k.roundIn = true, min(max(k.levelIn, k.roundIn), now.Epoch), now.Mono, now.Epoch
@@ -134,8 +135,19 @@ func (k *Keeper) enough(now role.Moment, mates []*partner) bool {
 	return whole > 0 && 2*whole >= size || k.borneOut(mates) || lo.CountBy(mates, k.isLevel) == len(mates)
 }
 
+func (k *Keeper) isSteady(p *partner) bool { return k.vouches(p) && p.word&isCaughtUp != 0 }
+
+// founded is for a founder, whose other partners may never start, and have no earlier version's reports.
+func (k *Keeper) founded(now role.Moment, mates []*partner) bool {
+	if now.Founding == 0 || k.seat.Rules.Roster.Version > 1 {
+		return false
+	}
+	intact := 1 + lo.CountBy(mates, func(p *partner) bool { return k.isLevel(p) && p.word&hasPast != 0 })
+	return intact >= k.seat.Rules.Layout.Majority(k.seat.Committee()) && now.Founding.Suffices(lo.SomeBy(mates, k.isSteady))
+}
+
 // borneOut is for a keeper that knows of no loss, as after a reboot. Over a third of its committee will do, if they have stayed caught up.
 func (k *Keeper) borneOut(mates []*partner) bool {
-	steady := lo.CountBy(mates, func(p *partner) bool { return k.vouches(p) && p.word&isCaughtUp != 0 })
+	steady := lo.CountBy(mates, k.isSteady)
 	return !k.store.whole && k.store.lostIn == 0 && 3*steady > len(mates)+1
 }
