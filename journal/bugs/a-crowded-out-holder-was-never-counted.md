@@ -24,3 +24,17 @@ Such an item is the same bytes as one that liars hold, alone or with one that ha
 With tight memory the same still happened, since guests were held to one for one, lest they fill the rest. But the rooms shrink with what is left, which bounds guests too. So where `need` is 8 at most, one holder with room is now enough.
 
 **Found by** a review of `2365766`.
+
+## Larger rooms while memory is tight, tried and left out (S5, U15)
+
+A tight member prices each report as the dearest that liars can make, about seven times a plain one. We tried two kinder rules, among 200 peers. Both passed the marked tests, in which the liars had stopped once memory was tight. Then we let a third go on, with guests:
+
+| a holder's room | memory taken | a large relay's 2,280 reports | a flooded campaign's 4 |
+|---|--:|--:|--:|
+| as it is | 1,179 MiB | 583 | 0 |
+| whole, until half of the rest has gone | 1,180 MiB | 581 | 0 |
+| priced by plain reports | 1,264 MiB | 640 | 0 |
+
+Liars take whatever a large relay is given, until the rooms are as small as before. Both rules also failed `TestAFloodMakesNoRoomForGuestsOnceMemoryIsTight`. The marked tests now have those liars.
+
+Rooms in bytes were not built: with claims, liars can make an honest relay's reports dear, by claiming its items. Nor was an index on disk, which would move the bound there.

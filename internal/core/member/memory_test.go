@@ -95,22 +95,27 @@ func TestLiarsCannotFillMemoryThroughManyRosterVersions(t *testing.T) {
 	}
 }
 
-// Each liar spends its room on items of its own, and brings as many guests as it can to each.
+// floodWithGuests has each liar spend its room on items of its own, and bring as many guests as it can to each. Memory is tight, and they do so in many indexes.
+func (l *larder) floodWithGuests(indexes int) {
+	before, liars := l.m.Bytes(), network.Roster.IDs()[1:1+network.Roster.Len()/3]
+	guests, hosts := liars[:network.Roster.Sizes.Need], liars[network.Roster.Sizes.Need:]
+	for stored := 1; stored > 0; {
+		stored = 0
+		for _, host := range hosts {
+			l.tickWith(params.TightBytes + indexes*(l.m.Bytes()-before))
+			for choice := range rules.Keepers + 1 {
+				items := l.fresh(32, choice)
+				stored += l.hold(items, host) + l.hold(items, guests...)
+			}
+		}
+	}
+}
+
 func TestLiarsCannotFillMemoryWithGuests(t *testing.T) {
 	const honest = 0
 	for indexes, wanted := range map[int]int{5: plannedMail(), 2 + 3 + 4 + 5 + 5: plannedMail() / 2} {
-		l, liars := newLarder(), network.Roster.IDs()[1:1+network.Roster.Len()/3]
-		guests, hosts := liars[:network.Roster.Sizes.Need], liars[network.Roster.Sizes.Need:]
-		for stored := 1; stored > 0; {
-			stored = 0
-			for _, host := range hosts {
-				l.tickWith(params.TightBytes + indexes*l.m.Bytes())
-				for choice := range rules.Keepers + 1 {
-					items := l.fresh(32, choice)
-					stored += l.hold(items, host) + l.hold(items, guests...)
-				}
-			}
-		}
+		l := newLarder()
+		l.floodWithGuests(indexes)
 		if stored := l.hold(l.fresh(plannedMail(), 0), honest); stored < wanted {
 			t.Errorf("with %d MiB taken in %d indexes, it stored %d of an honest holder's %d reports", l.Now.StoredBytes>>20, indexes, stored, plannedMail())
 		}
@@ -122,9 +127,9 @@ func TestAnItemIsStoredThoughAllItsHoldersAreCrowdedOutAndMemoryIsTight(t *testi
 	if knownbug.Open(t, "S5", `it stored 0 of the campaign's`) {
 		return
 	}
-	l, flooded := newLarder(), network.Roster.IDs()[:network.Roster.Sizes.Need]
+	l, flooded := newLarder(), network.Roster.IDs()[network.Roster.Len()-network.Roster.Sizes.Need:]
 	l.hold(l.fresh(30*plannedMail(), 0), flooded...)
-	l.tickWith(params.TightBytes)
+	l.floodWithGuests(5)
 	if stored := l.hold(l.fresh(1, 0), flooded...); stored != len(flooded) {
 		t.Errorf("it stored %d of the campaign's %d reports", stored, len(flooded))
 	}
@@ -153,7 +158,7 @@ func TestALargeRelaysReportsAreStoredThoughMemoryIsTight(t *testing.T) {
 		return
 	}
 	l := newLarder()
-	l.tickWith(params.TightBytes)
+	l.floodWithGuests(5)
 	if stored := l.hold(l.fresh(30*plannedMail(), 0), 0); stored != 30*plannedMail() {
 		t.Errorf("it stored %d of the relay's %d reports", stored, 30*plannedMail())
 	}
