@@ -8,4 +8,4 @@
 
 **Why it stays.** The five see the same if the other four were only cut off, and saved a report, before two stopped and two were booted from snapshots. To sign would then give a low count, which was U8. No fix was tried.
 
-**Expected to fail:** `window.TestKeepersCatchUpAfterASlowRebootWhileTwoAreAway`.
+**Expected to fail:** `window.TestKeepersCatchUpAfterASlowRebootWhileTwoAreAway`, and for [late founders](absent-founders-keep-others-catching-up.md) `ambush.TestManyLateFoundersWithCopiedFoldersCatchUpThoughSomeNeverStart`.
