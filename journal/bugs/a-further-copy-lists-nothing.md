@@ -1,6 +1,6 @@
 # A further stamped copy does not list an item again (Y41)
 
-**Open.**
+**Fixed,** unless the holder cannot renew its old stamp.
 
 **Found by** a model that tested the core on real processes, and had not written it.
 
@@ -8,6 +8,14 @@
 
 **Cause.** A proof has one report of each holder, and needs a fresh one and two sources. Here one holder must give both.
 
-**Not tried.** Let a proof carry a fresh report that adds nothing to its count. That changes its form, and every place that takes its length for its number of holders.
+**Fix.** A renewal is fresh, and has its original's source. So a holder keeps its own stamps, and renews those of other sources beside a fresh one, while the item is unlisted.
+It stops at as many sources as a listing takes: if the other holders cannot do without it, they lack one of those. On seven real processes the item was popular again after 6 s, and without the fix not in 30.
 
-**Test.** `TestAFurtherCopyProvesAnItemThoughItsHoldersOldStampIsNeeded` (internal/core/prover), expected to fail.
+**Rejected on paper.** Putting those stamps in the committee's store would make every sum between partners differ, and let a large relay fill its own room as a member. So they have a store of their own.
+
+**Cost.** With a window and two sources or more: 320 bytes of memory and a record in the log for each of a relay's stamps, up to 96 MiB. Each of its reports is read back twice. An unlisted message that comes again through another gateway costs a renewal, in each of two epochs.
+
+**What remains.** A renewal in its original's last epoch is lapsed, and is in no proof. A relay that has lost its disk, or had no room, has the stamp only if its committee keeps the item.
+Both need a proof with two reports of one holder, which jurors must refuse under protocol 7.
+
+**Tests.** `TestAFurtherCopyThroughAnotherSourceListsALapsedItem` (internal/lab/ambush). `TestAFurtherCopyProvesAnItemThoughItsHoldersOldStampIsNeeded` (internal/core/prover) is expected to fail.

@@ -10,8 +10,11 @@
 
 **Fix.** They keep them for as long as a proof is valid, as far as 32 MiB allow.
 
-**What remains.** At the planned 167 listings a second, that memory is full after seven hours.
+**What remains.** At the planned 167 listings a second, that memory is full after seven hours. With a window, holders that are still there renew their reports, and need none of it.
 
-**Tests.** `TestWhatTheSmallerSideSavesOutlastsALongCut` (internal/lab/ambush), `TestWhatLapsesIsKeptForAsLongAsAProofIsValidOrThereIsRoom` (internal/core/list).
+**Why it remains.** A juror whose memory is bounded must forget some listing. The replay of that one's proof, and the first proof of an item that was never listed, then find it in the same state.
+If it hears them, liars list lapsed items at will, and reports of spam refuse mail again, against the promise that a lapsed listing refuses none. If not, promise 1 breaks. A week at the planned rate would take 800 MB at each member.
+
+**Tests.** `TestWhatTheSmallerSideSavesOutlastsALongCut` (internal/lab/ambush), `TestWhatLapsesIsKeptForAsLongAsAProofIsValidOrThereIsRoom` (internal/core/list), and there `TestALateProofIsHeardHoweverMuchHasBeenListedSince`, which is expected to fail.
 
 **Cost.** The memory is not on disk. So after most jurors have restarted, a true item of the last week can be listed once more, and not only in the next 64 epochs.

@@ -8,7 +8,10 @@
 
 **Tests.** The case "it returns much later" of `TestMailFromACutCountsWhateverTheRelaysIdAndKeyHaveBecome`, and `TestMailThatIsSavedOnTheSmallSideOfALongCutIsListed` (`internal/lab/ambush`).
 
-**Cost, and what is left.** More renewals after a cut. A former id's renewal gets no receipt, so if it is lost on every path the stamp is only tallied.
+**Cost, and what is left.** More renewals after a cut.
 That a receipt came in a cut is not logged: a holder that restarts before the epoch closes does not renew that report. Nor does one that is gone.
+
+**A renewal that is lost.** A former id's gets no receipt. We dropped it on every path, and members still listed the item, since they fetch the stamp and jurors now remember for longer. But those that had restarted did not:
+they took any report from before the roster version for a part of its hand-over. They now do so only until they have caught up. `TestAFormerIdsStampCountsThoughItsRenewalIsLost` shows it; it has not run on real processes.
 
 **Found by** a model that attacked the fixes, and had not written them.

@@ -41,5 +41,6 @@ func (p *Peer) tickKeeper(t *term) {
 		}
 		return
 	}
+	t.keeper.Refresh(p.now, t.reporter, p.feed.List)
 	p.perform(t, t.keeper.Tick(p.now, p.heard, len(p.terms) == 1))
 }

@@ -42,7 +42,7 @@ func TestAHolderWhoseOldStampIsNeededLeavesTheLeadToAnother(t *testing.T) {
 	}
 }
 
-// A proof has one report of each holder. Only one has a fresh report here, and only that one a stamp of the second source.
+// A proof has one report of each holder. Only one has a fresh report here, and only that one a stamp of the second source, which it could not renew.
 func TestAFurtherCopyProvesAnItemThoughItsHoldersOldStampIsNeeded(t *testing.T) {
 	if knownbug.Open(t, "Y41", `there is no proof`) {
 		return

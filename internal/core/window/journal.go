@@ -26,6 +26,8 @@ const (
 	wholeForm  // the peer is whole; then levelIn
 	lostForm   // it is not
 	lossesForm // after either note
+
+	ownForm = 16 // the peer's own stamps
 )
 
 const (
@@ -41,6 +43,7 @@ const keptEpochs = rules.Retain + rules.Hold
 // journal is what a Store has on its disk.
 type journal struct {
 	disk *store.Disk
+	form byte // of its reports
 	// whole says that the peer has caught up on this disk, or has had it since before any report was kept.
 	whole   bool
 	wholeAt store.Mark // is synced before that is noted
@@ -64,7 +67,9 @@ type journal struct {
 
 // New returns an empty store, for a window of so many epochs.
 func New(g *genesis.Genesis, disk *store.Disk, reach uint64) *Store {
-	return &Store{genesis: g, journal: journal{disk: disk, lostIn: blank, losses: losses{}, levelIn: map[uint64]uint64{}, unlogged: map[*shelf]int{}}, reach: reach}
+	s := &Store{genesis: g, journal: journal{disk: disk, form: keptForm, lostIn: blank, losses: losses{}, levelIn: map[uint64]uint64{}, unlogged: map[*shelf]int{}}, reach: reach}
+	s.own = &Store{genesis: g, journal: journal{disk: disk, form: ownForm, unlogged: map[*shelf]int{}}, reach: reach}
+	return s
 }
 
 // Replay takes a wire.Window from the log.
@@ -89,6 +94,10 @@ func (s *Store) Replay(m wire.Message) {
 		s.levelIn = lo.OmitByKeys(s.levelIn, []uint64{noVersion, pastFromKey, eldersOfKey})
 	}
 	reports, _ := evidence.Unpack(in.Rest()) // The log has checked that these are the bytes that it was given.
+	if form == ownForm {
+		s = s.own
+	}
+	s.makeRoom(len(reports), rules.Before(s.notedIn, keptEpochs+s.reach))
 	for _, report := range reports {
 		r := s.recordOf(report, 0)
 		if form == shedForm {
@@ -196,13 +205,17 @@ func (s *Store) write(form byte, file uint64, records []*record, numbers ...uint
 // log writes some of a shelf's records. Its file never goes back, so a start reads them in this order.
 func (s *Store) log(form byte, on *shelf, records []*record) bool {
 	g, _ := s.find(on.epoch)
-	on.file = max(on.file, g.last+s.reach)
+	on.file = max(on.file, g.last+s.reach, s.oldest+keptEpochs-1)
 	return len(records) == 0 || s.write(form, on.file, records)
 }
 
 // SetReach changes the window. A longer one has every report logged again, in a later file.
 func (s *Store) SetReach(reach uint64) {
+	if s.own != nil {
+		s.own.SetReach(reach)
+	}
 	if reach > s.reach {
+		s.forget(s.firstCounting())
 		for _, on := range s.changed {
 			s.unlogged[on] = len(on.entries)
 		}
@@ -216,6 +229,11 @@ func (s *Store) tend() {
 	if s.lostIn != blank && (s.notedIn < present || s.outdated) && s.disk.Safe(s.wholeAt) {
 		s.note(max(s.notedIn, present))
 	}
+	s.logAgain()
+	s.own.logAgain()
+}
+
+func (s *Store) logAgain() {
 	if len(s.unlogged) == 0 {
 		return
 	}
@@ -227,7 +245,7 @@ func (s *Store) tend() {
 					records = append(records, e.record)
 				}
 			}
-			if s.disk.Behind() || !s.log(keptForm, on, records) {
+			if s.disk.Behind() || !s.log(s.form, on, records) {
 				return
 			}
 			s.unlogged[on] = start

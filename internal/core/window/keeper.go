@@ -53,11 +53,15 @@ type Keeper struct {
 	// Refused counts the reports for which there was no room.
 	Refused uint64
 	out     role.Output
+
+	late latecomers
+	refresher
 }
 
 // NewKeeper returns one that has not caught up.
 func NewKeeper(seat role.Seat, s *Store, m Member, random *rand.Rand, now role.Moment) *Keeper {
 	k := &Keeper{seat: seat, store: s, member: m, random: random, read: map[uint64]int{}, views: map[uint64]*view{}}
+	k.late.since = map[evidence.Item]uint64{}
 	k.CatchUpAnew(now)
 	k.levelIn = s.levelIn[seat.Rules.Roster.Version]
 	s.run = cmp.Or(s.run, random.Uint64())
@@ -81,14 +85,21 @@ func NewKeeper(seat role.Seat, s *Store, m Member, random *rand.Rand, now role.M
 	return k
 }
 
-// firstKept returns the first epoch whose reports still count in one that is kept.
-func (k *Keeper) firstKept() uint64 { return rules.Before(k.store.oldest, k.seat.Rules.Reach()) }
+// firstCounting returns the first epoch whose reports still count in one that is kept.
+func (k *Keeper) firstCounting() uint64 { return rules.Before(k.store.oldest, k.seat.Rules.Reach()) }
+
+// firstKept is firstCounting, with the spare reports.
+func (k *Keeper) firstKept() uint64 {
+	return min(k.firstCounting(), max(k.firstDate(), k.store.forgotten))
+}
 
 // Tick does what is due. alone says that the peer serves no other version.
 func (k *Keeper) Tick(now role.Moment, heard func(roster.ID) bool, alone bool) role.Output {
 	k.heard = heard
 	k.recallElders()
+	k.forgetUnprovable(now, alone)
 	k.takeStored(now)
+	k.lookBack(now)
 	for _, p := range k.partners {
 		if now.Mono >= p.askAt && now.Connected && !now.ClockIsWrong && !k.retired(now) && heard(p.id) {
 			ask, _ := k.ask(now, p)
@@ -167,10 +178,16 @@ func (k *Keeper) take(now role.Moment, reports []evidence.Report) (kept []*recor
 	s, peers := k.store, k.holders
 	var news []evidence.Report
 	var records []*record
-	for _, report := range reports {
-		report = report.Original()
+	s.makeRoom(len(reports), s.firstCounting())
+	first := k.firstKept()
+	for _, sent := range reports {
+		report := sent.Original()
 		switch r := s.recordOf(report, k.signerOf(report)); {
-		case r.epoch < k.firstKept() || r.epoch > now.Epoch+1 || s.has(r):
+		case r.epoch < first || r.epoch > now.Epoch+1:
+		case s.has(r):
+			if sent.Renewed() { // A restart may have come before the look back.
+				k.noteLate(now, r)
+			}
 		case s.hasRoom(r, peers):
 			news, records = append(news, report), append(records, r)
 		default:
@@ -180,6 +197,7 @@ func (k *Keeper) take(now role.Moment, reports []evidence.Report) (kept []*recor
 	for i, isTrue := range k.seat.Rules.Truths(news) {
 		if r := records[i]; (isTrue || k.provesOverdue(r)) && !s.has(r) && s.hasRoom(r, peers) {
 			s.add(r)
+			k.noteLate(now, r)
 			kept = append(kept, r)
 		}
 	}
@@ -206,7 +224,7 @@ func (k *Keeper) signerOf(r evidence.Report) uint64 {
 
 // noteGrowth is for an item with a new report of an epoch, which may have had no room here.
 func (k *Keeper) noteGrowth(now role.Moment, item evidence.Item, epoch uint64) {
-	records, newest := k.store.survey(item)
+	records, newest := k.store.survey(item, epoch)
 	// The member has those that had no room, and the dates of renewals. To count some twice only has the prover look.
 	if k.Refused > 0 && records > 0 || records >= k.seat.Sizes().Need {
 		for _, dated := range k.member.StoredEpochs() {
@@ -224,7 +242,7 @@ func (k *Keeper) noteGrowth(now role.Moment, item evidence.Item, epoch uint64) {
 // Any others refill its disk or a new committee, and it cannot know which of those were listed.
 func (k *Keeper) keptIn(now role.Moment, epoch uint64) bool {
 	startedIn := k.seat.Rules.Genesis.EpochAt(now.Wall.Add(-now.Mono))
-	return epoch+rules.Hold-1+rules.Window >= startedIn || k.seat.Rules.Roster.FromEpoch <= epoch && epoch <= k.store.keptUntil
+	return epoch+rules.Hold-1+rules.Window >= startedIn || epoch <= k.store.keptUntil && (k.caughtUp || k.seat.Rules.Roster.FromEpoch <= epoch)
 }
 
 // Counting returns the true reports of an item that count in an epoch, in the order of holders, and the work of finding them.

@@ -68,7 +68,7 @@ func (p *partner) settled(now role.Moment) []uint64 {
 // owed returns those of them that may have saved reports which the keeper lacks. Liars can make the earlier ones differ for ever.
 func (k *Keeper) owed(now role.Moment, p *partner) []uint64 {
 	due := p.settled(now)
-	start, _ := slices.BinarySearch(due, rules.Before(k.levelIn, rules.Hold))
+	start, _ := slices.BinarySearch(due, max(rules.Before(k.levelIn, rules.Hold), k.firstCounting()))
 	return due[start:]
 }
 
@@ -302,7 +302,7 @@ func (k *Keeper) hurries(now role.Moment) bool {
 
 // advance notes that a partner has sent a shelf up to a place, and where that ends.
 func (k *Keeper) advance(now role.Moment, p *partner, epoch uint64, at, end int) {
-	counts := epoch+k.seat.Rules.Reach()+keptEpochs >= now.Epoch && epoch <= now.Epoch+keptEpochs
+	counts := epoch >= max(k.firstKept(), rules.Before(now.Epoch, k.seat.Rules.Reach()+rules.MaxLate)) && epoch <= now.Epoch+keptEpochs
 	if counts && at > p.cursors[epoch] {
 		p.cursors[epoch] = at
 	}

@@ -15,8 +15,11 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -33,6 +36,10 @@ type Store struct {
 	run uint64
 	// reach is the window in epochs, and oldest the first epoch whose count can be asked for.
 	reach, oldest uint64
+	// forgotten is the epoch before which no report is kept.
+	forgotten uint64
+	// own has the peer's own stamps, of which partners are told nothing. That one has no such store itself.
+	own *Store
 
 	segments []*segment // ascending
 	// changed has every shelf, in the order of their last changes.
@@ -213,10 +220,13 @@ func (s *Store) compact() {
 	}
 }
 
-// survey returns how many records an item has, and the epoch of the newest.
-func (s *Store) survey(item evidence.Item) (records int, newest uint64) {
+// from returns the segments that do not end before an epoch.
+func (s *Store) from(epoch uint64) []*segment { return s.segments[len(s.spare(epoch)):] }
+
+// survey returns about how many records of an item count in an epoch or later, and the epoch of the newest.
+func (s *Store) survey(item evidence.Item, epoch uint64) (records int, newest uint64) {
 	key := keyOf(item)
-	for _, g := range s.segments {
+	for _, g := range s.from(rules.Before(epoch, s.reach)) {
 		h := g.items[key]
 		records, newest = records+len(h.records), max(newest, h.newest)
 	}
@@ -227,7 +237,10 @@ func (s *Store) survey(item evidence.Item) (records int, newest uint64) {
 // It leaps over a voice's other records, so its cost does not grow with the window.
 func (s *Store) latest(item evidence.Item, first, last uint64, isTrue func(*record) bool) (found []*record) {
 	key := keyOf(item)
-	for _, g := range slices.Backward(s.segments) {
+	for _, g := range slices.Backward(s.from(first)) {
+		if g.first > last {
+			continue
+		}
 		for rest := g.items[key].records; len(rest) > 0; {
 			voice := rest[0].voice()
 			end := sort.Search(len(rest), func(i int) bool { return rest[i].voice() > voice })
@@ -243,17 +256,11 @@ func (s *Store) latest(item evidence.Item, first, last uint64, isTrue func(*reco
 	return found
 }
 
-// Expire drops the segments that count in no epoch from the oldest on.
-func (s *Store) Expire(oldest uint64) {
-	for s.oldest = oldest; len(s.segments) > 0 && s.segments[0].last+s.reach < oldest; s.segments = slices.Delete(s.segments, 0, 1) {
-		gone := s.segments[0]
-		s.reports -= gone.reports
-		s.changed = slices.DeleteFunc(s.changed, func(on *shelf) bool { return on.epoch <= gone.last })
-	}
-}
-
 // Len returns how many reports are kept.
 func (s *Store) Len() int { return s.reports }
 
-// Bytes returns about how much memory they take.
-func (s *Store) Bytes() int { return s.reports * roster.ReportBytes }
+// Bytes returns about how much memory they take, with the peer's own stamps. Spare ones give way to all else, and are left out.
+func (s *Store) Bytes() int {
+	reports := s.own.reports + lo.SumBy(s.from(s.firstCounting()), func(g *segment) int { return g.reports })
+	return reports * roster.ReportBytes
+}

@@ -31,8 +31,10 @@ func TestAReportCountsOnceUntilItsWindowEnds(t *testing.T) {
 		t.Errorf("a later report hides an earlier one from an earlier epoch: %v", reports)
 	}
 	w.passEpochs(30)
+	w.change()
+	w.passEpochs(carryEpochs + keptEpochs)
 	if w.restartAll(); w.kept() != 0 {
-		t.Errorf("%d reports outlast their window on the disk", w.kept())
+		t.Errorf("%d reports outlast their window and the next version on the disk", w.kept())
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -294,9 +293,6 @@ func TestReportsFromBothSidesOfACutAreListedAfterRestartsAndANewVersion(t *testi
 
 // The last two copies come two epochs before the first two expire, to relays that stay cut off for eight.
 func TestCopiesThatMetWithinTheWindowAreListedAfterACutThatOutlastsIt(t *testing.T) {
-	if knownbug.Open(t, "Y40", `waited .* for the listing`) {
-		return
-	}
 	w := newTown(t, 7, 5*time.Second, func(s *roster.Sizes) { s.Window.Seconds = 60 })
 	item := w.item(evidence.Stamp)
 	w.save(item, 0, 1)
