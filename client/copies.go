@@ -16,10 +16,19 @@ type Delivery struct {
 type Copy struct {
 	Delivery
 	At       time.Time `json:"at"`
+	NotedAt  time.Time `json:"noted_at,omitzero" doc:"When the node learnt of it, if that was later."`
 	Status   string    `json:"status" doc:"What was said of it then."`
 	Keys     []string  `json:"keys,omitempty" doc:"Those whose listing would mark it, in hex."`
 	ScoredBy string    `json:"scored_by,omitempty" doc:"The key that gave it a score, if any did."`
 	Exempt   bool      `json:"exempt,omitempty" doc:"It is now cleared, or allowed by a fingerprint, so no listing would mark it."`
+}
+
+// Noted returns when the node learnt of it.
+func (c Copy) Noted() time.Time {
+	if c.NotedAt.IsZero() {
+		return c.At
+	}
+	return c.NotedAt
 }
 
 // Unjudged says that the node could not tell then whether the message was listed.
@@ -35,7 +44,7 @@ type CopyQuery struct {
 // Copies answers POST /v1/mail/copies.
 type Copies struct {
 	Standing
-	Copies []Copy `json:"copies" doc:"Oldest first."`
+	Copies []Copy `json:"copies" doc:"In the order in which they were noted."`
 	Next   uint64 `json:"next,omitempty" doc:"There is a further page."`
 }
 

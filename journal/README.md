@@ -213,6 +213,9 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | F83, F85 | [`report` mistook users' mail for strangers', and the reverse](bugs/stored-mail-was-taken-for-the-wrong-senders.md) |
 | F84 | [A returning member discarded its milter's mail](bugs/a-returning-member-discarded-kept-mail.md) |
 | U35 | [Four small answers misled](bugs/small-misleading-answers.md) |
+| F86 | [`watch` missed the end of a clearing while it was stopped](bugs/watch-missed-a-clearings-end.md) |
+| F87 | [A kept message's copy was dated late](bugs/a-kept-copy-was-dated-late.md) |
+| F88 | [A wrong token lost the milter's mail](bugs/a-wrong-token-emptied-the-milters-folder.md) |
 | F49 | [A fingerprint clears no Pyzor digest](bugs/a-fingerprint-clears-no-digest.md) |
 | Y41 | [A further stamped copy does not list an item again](bugs/a-further-copy-lists-nothing.md) |
 | H16 | [A new roster version hid the loss of reports](bugs/a-new-version-hid-a-loss.md) |

@@ -2,6 +2,8 @@ package watch
 
 import (
 	"context"
+	"errors"
+	"net/http"
 	"slices"
 	"time"
 
@@ -37,6 +39,9 @@ func (w *Watcher) openGap(ctx context.Context) error {
 		keys = append(keys, c.Keys...)
 	}
 	w.gap.add(status.Schemes, keys)
+	if w.cleared == nil { // It has just started, so it has not seen which clearings ended.
+		w.gap.miss(status.Schemes, slices.DeleteFunc(copies, func(c client.Copy) bool { return c.Status != client.Cleared || c.Exempt }))
+	}
 	return nil
 }
 
@@ -60,7 +65,9 @@ func (g gap) settle(ctx context.Context, node *client.Client) (events []Event, l
 	left = gap{since: g.since, open: map[string][]string{}, missed: map[string]bool{}}
 	for scheme, keys := range g.open {
 		found, err := node.AllLookups(ctx, keys, scheme)
-		if err != nil {
+		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == http.StatusBadRequest {
+			continue // It has been voted out meanwhile.
+		} else if err != nil {
 			return nil, g, err
 		}
 		for _, v := range found.Results {

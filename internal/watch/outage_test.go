@@ -85,7 +85,11 @@ func TestNoCopyThatWentUnmarkedIsPassedOver(t *testing.T) {
 			k.copies = []client.Copy{{Status: client.Related, Keys: []string{"aa"}, ScoredBy: "aa"}}
 		}, listing}, "popular"},
 		"the milter sends it after its listing is told": {[]func(*keeper){listing, func(k *keeper) { k.deliver(0) }}, "popular"},
-		"an old one is not told twice":                  {[]func(*keeper){func(k *keeper) { k.deliver(time.Hour) }, listing, cut, heal}, "popular"},
+		"the milter has kept it since before the watcher began": {[]func(*keeper){listing, func(k *keeper) {
+			k.deliver(time.Hour)
+			k.copies[0].NotedAt = time.Now()
+		}}, "popular"},
+		"an old one is not told twice": {[]func(*keeper){func(k *keeper) { k.deliver(time.Hour) }, listing, cut, heal}, "popular"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			k := &keeper{Standing: client.Standing{Epoch: 1}}
@@ -158,5 +162,26 @@ func TestACopyIsNamedOnceItsAllowEntryIsRemoved(t *testing.T) {
 		if err != nil || want != 0 {
 			t.Errorf("step %d: told %+v (%v)", step, events, err)
 		}
+	}
+}
+
+func TestAWatcherCatchesUpOnAClearingThatEndedWhileItWasStopped(t *testing.T) {
+	k := &keeper{memory: &client.Memory{AgeSeconds: 86400}, copies: []client.Copy{{At: time.Now(), Status: client.Cleared, Keys: []string{"aa"}}}}
+	server := httptest.NewServer(k)
+	defer server.Close()
+	w := Watcher{Node: client.New(server.URL, nil), Since: time.Now().Add(-time.Hour)}
+	if events, err := w.poll(t.Context()); len(events) != 1 || len(events[0].Copies) != 1 {
+		t.Errorf("it tells %v (%v)", events, err)
+	}
+}
+
+func TestAGapClosesUnderASchemeThatWasVotedOut(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"error":"this network has no such scheme"}`, http.StatusBadRequest)
+	}))
+	defer server.Close()
+	g := gap{open: map[string][]string{"claim": {"aa"}}}
+	if _, left, err := g.settle(t.Context(), client.New(server.URL, nil)); err != nil || len(left.open) > 0 {
+		t.Errorf("%v is left (%v)", left.open, err)
 	}
 }

@@ -24,7 +24,7 @@ type arrival struct {
 	at int64
 }
 
-func arrivalOf(c client.Copy) arrival { return arrival{c.Delivery, c.At.Unix()} }
+func arrivalOf(c client.Copy) arrival { return arrival{c.Delivery, c.Noted().Unix()} }
 
 // findUnjudged adds to the gap the keys of new ones, and of those whose clearing has ended. It may be repeated.
 func (w *Watcher) findUnjudged(ctx context.Context, reset bool, uncleared []string) error {
@@ -41,7 +41,7 @@ func (w *Watcher) findUnjudged(ctx context.Context, reset bool, uncleared []stri
 	var missed []client.Copy
 	for _, c := range copies {
 		id := arrivalOf(c)
-		if seen[id] = true; c.Unjudged() && !w.unjudged.seen[id] && !c.At.Before(w.began.Truncate(time.Second)) {
+		if seen[id] = true; c.Unjudged() && !w.unjudged.seen[id] && !c.Noted().Before(w.began.Truncate(time.Second)) {
 			missed = append(missed, c)
 		}
 	}

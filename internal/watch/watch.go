@@ -170,7 +170,7 @@ func (w *Watcher) hasTold(it item, status string) bool {
 
 // isRepeat says whether a listing has been told, and no copy has gone unmarked since the last poll.
 func (w *Watcher) isRepeat(e Event) bool {
-	isNew := func(c client.Copy) bool { return !c.At.Before(w.Since.Truncate(time.Second)) }
+	isNew := func(c client.Copy) bool { return !c.Noted().Before(w.Since.Truncate(time.Second)) }
 	return e.Kind == Listed && !(w.gap.missed[e.Fingerprint] && len(e.Copies) > 0) && w.hasTold(item{e.Scheme, e.Fingerprint}, e.Status) && !slices.ContainsFunc(e.Copies, isNew)
 }
 

@@ -29,4 +29,12 @@ The scorer edits a plain alternative apart from its page, which is why M83 costs
 - To widen a long text's sample from its middle, and not by thirds, gained 0.3 points of recall and 6 against padding, but joined letters under a banner again (2 of 803).
 - To count a member as the letter's own if it also occurs in the middle gained as much, and tripled the joins among Hindi letters with a footer.
 
-**What is left to try.** A second kind of key, as loose as version 4's, whose listing would only add a little to a score and never refuse mail.
+**Looking up more, under version 6.** Its hints are the looser kind of key that was left to try. We also had a relay look up the passage of every beginning and every ending of a text, from 24 triples on. That changes no reported key. On sa, in percent:
+
+| | recall in a week | prose prepended | prose appended | 5% replaced | wanted mail that shares a key |
+|---|--:|--:|--:|--:|--:|
+| as it is | 8.9 | 73 | 73 | 75 | 0.05 |
+| with beginnings and endings | 9.2 | 94 | 80 | 70 | 0.10 |
+
+N69's test passed, and so did this one's two cases of padding. The third still failed.
+We left it out. The last column is only one message against two, but the rule gives a hint to any letter that ends in a listed text, such as a disclaimer, and this corpus has few of those. Padding at both ends should also defeat it.

@@ -8,6 +8,7 @@
 Such a run could never have given a key of words by itself, and it does not use up the 500 words that are read.
 
 **Still open.** Seven words in turn, or a few dozen that are each written twice, give a copy new keys. No public recipe can stop that: a spammer tries each copy before he sends it.
+[One attempt](edited-spam-escapes-more-often.md) passed the test, but would give hints to wanted letters for their footers.
 
 **Cost.** On sa and pot, every figure of recall and of edits in docs/keys.md is unchanged, and no more ham matches.
 A message took 0.23 ms, against 0.20, in one run each on a busy machine.

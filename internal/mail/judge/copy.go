@@ -10,7 +10,11 @@ import (
 
 // copyOf returns what is kept of a message that was judged. One that no listing could mark has no keys.
 func copyOf(m client.Message, marks [][]byte, f client.Finding, now time.Time) client.Copy {
-	c := client.Copy{At: now.UTC().Truncate(time.Second), Status: f.Status}
+	came := now.Add(-time.Duration(m.WaitedMS) * time.Millisecond)
+	c := client.Copy{At: came.UTC().Truncate(time.Second), Status: f.Status}
+	if noted := now.UTC().Truncate(time.Second); noted.After(c.At) {
+		c.NotedAt = noted
+	}
 	c.Server, c.QueueID, c.MessageID = shown(m.Server), shown(m.QueueID), shown(m.MessageID)
 	if f.Score > 0 {
 		c.ScoredBy = f.Fingerprint

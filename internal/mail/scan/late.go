@@ -186,6 +186,12 @@ func unanswered(err error) bool {
 	return err != nil && !answered
 }
 
+// shutOut is how a node answers while its token or its list of clients does not fit the milter's.
+func shutOut(err error) bool {
+	refusal, answered := errors.AsType[*client.Error](err)
+	return answered && (refusal.Code == http.StatusUnauthorized || refusal.Code == http.StatusForbidden)
+}
+
 // unavailable is how a node with no epoch answers, though it takes mail as ever.
 func unavailable(err error) bool {
 	refusal, answered := errors.AsType[*client.Error](err)
@@ -199,7 +205,7 @@ func takenWithoutEpoch(err error) bool {
 // putOff says whether a key was refused that the node may take later.
 func putOff(judgement client.Judgement, err error) bool {
 	why := fmt.Sprint(judgement.Unreported, err)
-	return overloaded(judgement, err) || strings.Contains(why, peer.ErrDisk.Error()) ||
+	return overloaded(judgement, err) || shutOut(err) || strings.Contains(why, peer.ErrDisk.Error()) ||
 		strings.Contains(why, peer.ErrNoEpoch.Error()) && !takenWithoutEpoch(err)
 }
 

@@ -198,3 +198,23 @@ func TestMailWhoseFilterHasGivenUpIsNotedAsUnanswered(t *testing.T) {
 		})
 	}
 }
+
+// lockedNode has another token until it is back.
+type lockedNode struct{ absentNode }
+
+func (n *lockedNode) Judge(ctx context.Context, m client.Message) (client.Judgement, error) {
+	if time.Now().Before(n.backAt) {
+		return client.Judgement{}, &client.Error{Code: http.StatusUnauthorized}
+	}
+	return n.absentNode.Judge(ctx, m)
+}
+
+func TestMailOutlastsAWrongToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &lockedNode{absentNode{backAt: time.Now().Add(time.Hour)}}
+		New(configFor(node)).ask(quiet, client.Message{}, time.Now())
+		if time.Sleep(2 * time.Hour); node.late.Load() != 1 {
+			t.Errorf("it was taken %d times", node.late.Load())
+		}
+	})
+}
