@@ -99,7 +99,7 @@ func (h *Home) checkNetwork() (marked bool, err error) {
 	dir, own := filepath.Split(h.markPath())
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
-		if id, ok := strings.CutPrefix(entry.Name(), networkMark); ok && entry.Name() != own {
+		if id, ok := strings.CutPrefix(entry.Name(), networkMark); ok && !strings.HasPrefix(entry.Name(), own) {
 			return false, fmt.Errorf("%s is of network %.16s, and this node's is %.8x; move it away, and the node will catch up by itself", h.DataDir(), id, h.Genesis.ID())
 		}
 		marked = marked || entry.Name() == own

@@ -80,6 +80,9 @@ func Open(dir string, network *sig.Network, book *clearing.Book, node Node, log 
 	}
 	copies, _ := os.ReadDir(s.copiesDir()) // There may be none yet.
 	for _, file := range copies {
+		if !disk.IsOfKind(file.Name(), extension) && !disk.IsPartial(file.Name()) {
+			continue
+		}
 		path := filepath.Join(s.copiesDir(), file.Name())
 		s.saved[path] = clearing.Edition{}
 		if p, err := read(path, network); err != nil {

@@ -224,3 +224,11 @@ func TestARestartDoesNotHideAReboot(t *testing.T) {
 		t.Error("the doubt outlasts catching up")
 	}
 }
+
+func TestAStrayFolderIsNoDamagedPlea(t *testing.T) {
+	m := newMember(t, 5)
+	m.must(os.MkdirAll(filepath.Join(m.copiesDir(), ".rsync-partial", "more"), 0o700))
+	if m.start(); m.incomplete {
+		t.Error("it takes itself to have lost a plea")
+	}
+}

@@ -201,7 +201,7 @@ func (a *archive) prune(written int64) error {
 		if ours && room < 0 && !a.hadNoRoomFor(number) {
 			trouble = errors.Join(trouble, disk.Write(filepath.Join(a.dir, fullFile), strconv.AppendInt(nil, number, 10), disk.Secret))
 		}
-		if entry.Name() != fullFile && (!ours || number < oldest || room < 0) {
+		if ours && (number < oldest || room < 0) || disk.IsPartial(entry.Name()) {
 			trouble = errors.Join(trouble, os.Remove(filepath.Join(a.dir, entry.Name())))
 		}
 	}
