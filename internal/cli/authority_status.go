@@ -54,6 +54,9 @@ func describeAuthority(out io.Writer, status service.Status) {
 	if status.Voters < status.Quorum {
 		fmt.Fprintf(out, "NO QUORUM: only %d can vote, so the roster cannot change. The network goes on under this one.\n", status.Voters)
 	}
+	if status.NotUpgraded > 0 {
+		fmt.Fprintf(out, "Authorities that still run an earlier release: %d. Their votes do not count together with this one's.\n", status.NotUpgraded)
+	}
 	if status.Stuck != "" {
 		fmt.Fprintf(out, "It cannot vote: %s\n", status.Stuck)
 	}

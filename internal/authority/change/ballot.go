@@ -126,7 +126,9 @@ func (b *Base) Count(bundle []byte) (*Outcome, error) {
 	if len(changes) == 0 && !reseed {
 		return nil, errNoCall
 	}
-	changes = b.keepingMost(changes)
+	if b.earlier == nil {
+		changes = b.keepingMost(changes)
+	}
 	outcome, err := b.enact(changes)
 	if err != nil { // Too few peers would be left, so nobody goes.
 		outcome, err = b.enact(slices.DeleteFunc(changes, removes))
@@ -178,7 +180,7 @@ func (b *Base) carried(ballots []Ballot) (carried []Change) {
 		c := changes[name]
 		unapproved := c.Pass != nil && c.Pass.Approval && !slices.Contains(supporters[name], c.Pass.Giver)
 		support := len(supporters[name])
-		if c.Stands() && b.Has(c) { // An authority that is silent has not withdrawn its vote.
+		if c.Stands() && b.Has(c) && b.earlier == nil { // An authority that is silent has not withdrawn its vote.
 			support += len(b.Policy.Authorities) - len(ballots)
 		}
 		if support < Quorum(b.Policy) || unapproved {
@@ -238,6 +240,9 @@ func (b *Base) dropped(ballots []Ballot) (drops []Change) {
 		if m, enrolled := b.Roster.Member(id); enrolled && witnesses[id] >= Quorum(b.Policy) {
 			drops = append(drops, Change{Kind: Drop, Key: m.Key, Address: m.Address})
 		}
+	}
+	if b.earlier != nil {
+		return drops
 	}
 	return drops[:min(len(drops), b.reachedByQuorum(counts))]
 }

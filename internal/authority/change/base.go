@@ -20,6 +20,7 @@ type Base struct {
 
 	ids      map[sig.PublicKey]roster.ID
 	voteKeys map[voteKeyStart]bool
+	earlier  *roster.Choices // set to count as one of the earlierReleases
 }
 
 // voteKeyStart is enough of a vote key that nobody can match another's, in a sixth of the memory.

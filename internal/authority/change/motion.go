@@ -107,6 +107,9 @@ func (b *Base) sizing(peers int) sizing {
 		s.Choices = chosen
 	}
 	s.Choices = s.Following(b.Roster)
+	if b.earlier != nil {
+		return s.as(*b.earlier)
+	}
 	return s
 }
 

@@ -7,6 +7,8 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 // separator is in no Bundle.
@@ -31,11 +33,14 @@ func (b *Base) Review(proposal []byte) (*Outcome, error) {
 }
 
 // Adopt returns the outcome of a proposal that a quorum have decided on, with their draft.
-// One that an earlier release has stored has only ballots.
-func (b *Base) Adopt(proposal []byte) (*Outcome, error) {
+// One that an earlier release has stored has only ballots, and drawnFor tells which draft that made of them.
+func (b *Base) Adopt(proposal []byte, drawnFor func(*roster.Roster) bool) (*Outcome, error) {
 	bundle, draft, hasDraft := bytes.Cut(proposal, []byte(separator))
+	if !hasDraft {
+		return b.countAsEarlier(bundle, drawnFor)
+	}
 	outcome, err := b.Count(bundle)
-	if err == nil && hasDraft {
+	if err == nil {
 		outcome.Draft, err = b.Roster.Apply(draft)
 	}
 	if err != nil {

@@ -29,7 +29,7 @@ func TestAnAuthorityVotesOnlyForItsOwnDraftAndSignsTheOneDecided(t *testing.T) {
 		if _, err := w.Review(tc.proposal); (err == nil) != tc.valid {
 			t.Errorf("%s: the review gives %v", name, err)
 		}
-		if decided, err := w.Adopt(tc.proposal); err != nil || decided.Draft.ListDigest() != tc.draft.ListDigest() {
+		if decided, err := w.Adopt(tc.proposal, func(*roster.Roster) bool { return false }); err != nil || decided.Draft.ListDigest() != tc.draft.ListDigest() {
 			t.Errorf("%s: it would draw for another draft than was decided: %v", name, err)
 		}
 	}

@@ -42,6 +42,8 @@ type Config struct {
 	First *roster.Roster
 	// NotBefore is when this authority begins to vote.
 	NotBefore time.Time
+	// Drawn is the ListDigest of the draft that it has already drawn for, if any.
+	Drawn [32]byte
 }
 
 // State is what an authority shows the others. Votes must be on its disk first.
@@ -174,7 +176,7 @@ func (c *Council) Step(now time.Time) (err error) {
 		c.members.Step(round, late, membersJudge{c})
 	}
 	if proposal := c.members.Decided(); c.outcome == nil && proposal != nil {
-		if c.outcome, err = c.cfg.Base.Adopt(proposal); err != nil {
+		if c.outcome, err = c.cfg.Base.Adopt(proposal, c.drawnFor); err != nil {
 			return err
 		}
 	}
@@ -189,6 +191,19 @@ func (c *Council) Step(now time.Time) (err error) {
 		return nil
 	}
 	return c.sign()
+}
+
+// drawnFor says whether this authority has drawn for a draft; or if it has drawn for none, whether another has.
+func (c *Council) drawnFor(draft *roster.Roster) bool {
+	if c.cfg.Drawn != [32]byte{} {
+		return draft.ListDigest() == c.cfg.Drawn
+	}
+	for authority, s := range c.heard {
+		if s.Draw != nil && c.drawsHold(draft, roster.Draw{Authority: authority, Proof: *s.Draw}) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *Council) draw() error {

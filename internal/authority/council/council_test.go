@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/authority/agree"
 	"tallyfold.org/tallyfold/internal/authority/authoritytest"
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/council"
@@ -112,4 +113,27 @@ func shown(t *testing.T, s *seat, random *rand.Rand) council.State {
 		state.Draw, state.Signature = &sig.Draw{1}, &sig.Signature{1}
 	}
 	return state
+}
+
+// Among 450, the two earlier releases make different drafts. The second authority was stopped just before its draw.
+func TestAuthoritiesFinishTheDraftThatTheOldestReleaseDrewFor(t *testing.T) {
+	w := authoritytest.New(t, 4, 450)
+	draft := w.Roster.Next(2)
+	draft.Sizes = roster.Choices{Lean: true}.Usual(450)
+	drawn, err := draft.Roster()
+	authoritytest.Check(t, err)
+	var ballots []change.Ballot
+	for _, key := range w.Authorities {
+		ballots = append(ballots, w.Sign(key, change.Ballot{Reseed: true}))
+	}
+	saved := council.Votes{Members: agree.State{Decision: &agree.Certificate{Value: change.Bundle(ballots)}}}
+	var last council.State
+	for i, pledge := range [][32]byte{drawn.ListDigest(), {}} {
+		c := council.New(council.Config{Genesis: w.Genesis, Network: w.Network, Key: w.Authorities[i], Base: w.Base, Drawn: pledge}, saved)
+		c.Hear(w.Authorities[0].Public(), last)
+		authoritytest.Check(t, c.Step(w.Genesis.Start))
+		if last = c.State(); c.Outcome().Draft.ListDigest() != drawn.ListDigest() {
+			t.Errorf("authority %d draws for the sizes %+v", i, c.Outcome().Draft.Sizes)
+		}
+	}
 }

@@ -87,7 +87,7 @@ func (j seedJudge) Propose() []byte {
 		if s.Draw == nil || len(c.Draws) == j.signers.Quorum {
 			continue
 		}
-		if d := (roster.Draw{Authority: authority, Proof: *s.Draw}); j.drawsHold(d) {
+		if d := (roster.Draw{Authority: authority, Proof: *s.Draw}); j.drawsHold(j.outcome.Draft, d) {
 			c.Draws = append(c.Draws, d)
 		}
 	}
@@ -103,14 +103,14 @@ func (j seedJudge) Valid(value []byte) bool {
 	if soonest, latest := j.firstEpochs(); err != nil || c.FromEpoch < soonest || c.FromEpoch > latest {
 		return false
 	}
-	return j.drawsHold(c.Draws...) && j.outcome.Draft.WithDraws(j.signers, c.Draws...).Seed != nil
+	return j.drawsHold(j.outcome.Draft, c.Draws...) && j.outcome.Draft.WithDraws(j.signers, c.Draws...).Seed != nil
 }
 
-func (j seedJudge) drawsHold(draws ...roster.Draw) bool {
+func (c *Council) drawsHold(draft *roster.Roster, draws ...roster.Draw) bool {
 	for _, d := range draws {
 		if d.Authority < 0 {
 			return false
 		}
 	}
-	return j.outcome.Draft.WithDraws(j.signers, draws...).CheckDraws(j.signers, j.cfg.Network) == nil
+	return draft.WithDraws(c.signers, draws...).CheckDraws(c.signers, c.cfg.Network) == nil
 }

@@ -21,7 +21,8 @@ type Status struct {
 	Peers        int
 	NextVote     time.Time
 	Quorum       int
-	Voters       int    // the authorities, this one too, that were heard within an epoch and wait for nothing
+	Voters       int    // the most authorities of one release that were heard within an epoch and wait for nothing
+	NotUpgraded  int    // how many such run an earlier release
 	CutOff       bool   // it hears too few peers to judge any absent
 	Crowded      bool   // it is closing connections, and so judges absent only those that it cannot dial
 	NeedsWord    bool   // more members are missing than it drops without its operator's word
@@ -100,12 +101,14 @@ func (s *service) status(now time.Time) Status {
 	if s.stuck != nil {
 		status.Stuck = s.stuck.Error()
 	}
+	voters := map[bool]int{}
 	for _, key := range s.base.Policy.Authorities {
 		status.Authorities = append(status.Authorities, Colleague{key, s.heardAt[key], s.registry.Admitted(key)})
 		if now.Sub(s.heardAt[key]) < s.Genesis.Epoch && !s.waits[key] {
-			status.Voters++
+			voters[s.earlier[key]]++
 		}
 	}
+	status.Voters, status.NotUpgraded = max(voters[false], voters[true]), voters[true]
 	standing := changesIn(s.Dir, "")
 	status.Pending, status.SetAside = s.pending(standing), changesIn(s.Dir, asideSuffix)
 	status.Motions = slices.Concat(standing, status.SetAside)

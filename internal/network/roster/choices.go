@@ -20,6 +20,8 @@ type Choices struct {
 	Lean bool
 	// Trial allows a small jury.
 	Trial bool
+	// LowRate samples only as many as popular items need, as releases up to 32c8f12 did.
+	LowRate bool
 }
 
 // Following returns c with what a version takes from the sizes of the one before.
@@ -37,6 +39,9 @@ func (c Choices) Usual(n int) Sizes {
 		if s.NarrowSize = 0; c.Lean {
 			s.JurySize = SafeJury(n)
 		}
+	}
+	if c.LowRate {
+		s = s.withLowRate(n)
 	}
 	s.Window = c.Window
 	return s

@@ -141,12 +141,16 @@ func plainSizes(n int, popular, rare float64) Sizes {
 	if !s.juriesFit(n, s.Juries+1) { // With no stand-by, knocking out half of the jury must take over 38% of the peers.
 		s.JurySize = max(s.JurySize, 4*n/5)
 	}
-	s = s.WithRate(n, defaultRatePPM(float64(n)*share(s.PopularPPM)*2/3))
+	s = s.withLowRate(n)
 	// Thresholds that are closer than the default ones have the odds that they have.
 	for s.RatePPM < Million && 5*s.RarePPM <= 2*s.PopularPPM && s.listsRareTooOften(n) {
 		s = s.WithRate(n, min(Million, s.RatePPM+s.RatePPM/100+1))
 	}
 	return s
+}
+
+func (s Sizes) withLowRate(n int) Sizes {
+	return s.WithRate(n, defaultRatePPM(float64(n)*share(s.PopularPPM)*2/3))
 }
 
 func (s Sizes) listsRareTooOften(n int) bool {
