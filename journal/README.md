@@ -193,7 +193,6 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | Y62 | [Founders that never start kept others catching up](bugs/absent-founders-keep-others-catching-up.md) |
 | Y63, Y65 | [A new majority waits for the old one](bugs/a-new-majority-waits-for-the-old-one.md) |
 | Y64 | [A node that caught up skipped the lease](bugs/a-node-that-caught-up-skipped-the-lease.md) |
-| Y61 | [A restart put held listings in the memory](bugs/a-restart-put-held-listings-in-the-memory.md) |
 | P12, L130 e, U3 | [Full machines forgot reports before the rest had come](bugs/full-machines-forgot-reports-before-the-rest-came.md) |
 | U7 | [Liars gave a node heads that left a listing out](bugs/liars-gave-heads-that-left-a-listing-out.md) |
 | U12 | [Old keys keep some power](bugs/old-keys-keep-some-power.md) |
@@ -281,6 +280,8 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | J63 | [A late version voids certificates of heads and clearings](bugs/a-late-version-voids-heads-and-clearings.md) |
 | | [An announcement that was never served kept a node stale](bugs/an-unserved-announcement-kept-a-node-stale.md) |
 | F78 | [The milter deleted waiting mail before the node had synced it](bugs/the-milter-deleted-mail-before-the-node-had-synced-it.md) |
+| Y80 | [A lapsed entry ended a new one's lease](bugs/a-lapsed-entry-ended-a-new-ones-lease.md) |
+| Y61 | [A restart put held listings in the memory](bugs/a-restart-put-held-listings-in-the-memory.md) |
 | | [The outside checks did not know the lease (U38, U39): partly open](bugs/the-outside-checks-did-not-know-the-lease.md) |
 | Y70 | [A held listing hid a past one](bugs/a-held-listing-hides-a-past-one.md) |
 | A131, H9 | [After an outage, a tally names the version before](bugs/a-tally-names-the-version-before.md) |

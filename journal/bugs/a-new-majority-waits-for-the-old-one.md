@@ -6,8 +6,11 @@
 
 **Cause.** The two runs look the same to the new side. [The lease](../the-lease.md) has it wait, for as long as a closing head is needed.
 
-**Fix.** None. A longer wait narrows T27 and widens Y63, and a shorter one does the opposite. To hold back the memory, and entries that only prolong a listing, has not been tried.
+**Fix, in part.** Until a version has taken over, an entry that only prolongs a listing waits too. That delays counts by a lease at most, in a version's first seconds.
 
-**Tests.** Expected to fail: `TestANewMajorityFlagsThoughMostOldMembersAreDown`, `TestASplitOverAVersionProlongsNoListingThatTheOldSideDenies` and `TestASplitOverAVersionThatLastsSixteenEpochsBringsNoDenial`.
+**The rest is a conflict.** The old side sees what it would if a minority were down, and must then deny (time spent stale). The new side sees what it would if the old were down for good, and must then list (promise 1). A longer wait narrows T27 and widens Y63, and a shorter one does the opposite.
+An entry that lapses while held still goes to the new side's memory. It is true, and to drop it would be a loss.
+
+**Tests.** `TestASplitOverAVersionProlongsNoListingThatTheOldSideDenies`. Expected to fail: `TestANewMajorityFlagsThoughMostOldMembersAreDown`, `TestMembersThatAreWrittenOffBehindACutDenyNoListing` and `TestASplitOverAVersionThatLastsSixteenEpochsBringsNoDenial`.
 
 **Cost.** Y63 is a cost of the lease.

@@ -10,6 +10,8 @@
 
 **What is left.** Dates are read by the clock. With epochs of 8 s, a member whose clock was 2 s fast restarted in the lease, and showed a listing 3.4 s into a cut, which can take 4.5 s to notice. In about 35 tries the tester caught no denial.
 
-**Tests.** `TestAPeerThatCatchesUpWaitsForTheLeaseToo`.
+There are three ways out, none tried. Every node could wait 4 s more, which is over our aim of 10 s. A restarted node alone could, but its list would then lack what it had shown. Or it could be stale for a lease after every catch-up.
+
+**Tests.** `TestAPeerThatCatchesUpWaitsForTheLeaseToo`. Expected to fail: `TestAFastClockDoesNotEndALeaseAtARestart`.
 
 **Cost.** A proposer whose clock is fast delays a listing by as much.

@@ -8,8 +8,8 @@
 
 **Fix.** It is given only shown ones. A node shows those whose lease is over as soon as it has read its log.
 
-**What is left.** A note that is fetched with a head's summary does not wait. Lookups hide it, but `/memory` and `export` do not.
+A note that was fetched with a head's summary did not wait either. Lookups hid it by its date, and so also hid the item's earlier listing, as the promise check showed (`slow_anyhow`, seed 3090301). A fetch now leaves out the notes of held entries, and lookups need no rule.
 
-**Tests.** `TestARestartBringsNoHeldEntryIntoTheMemory`.
+**Tests.** `TestARestartBringsNoHeldEntryIntoTheMemory`, `TestAFetchBringsNoHeldEntryIntoTheMemory`.
 
 **Cost.** None.

@@ -141,7 +141,7 @@ func (f *Feed) confirms(r *record) bool {
 // list adds an update's entries to the list, or puts them in doubt.
 func (f *Feed) list(a arrival) {
 	if u := a.update; len(u.Entries) == 0 || !f.Disputed(u.Period, u.Jury, u.Signers) {
-		f.List.Hold(u.Entries...)
+		f.hold(u.Period, u.Entries)
 	} else {
 		f.unlisted[a.name] = u.Entries
 		f.List.Dispute(u.Entries...)
@@ -157,7 +157,7 @@ func (f *Feed) confirm(head *record) {
 	f.cover(0, head)
 	for _, name := range slices.SortedFunc(maps.Keys(f.unlisted), compareNames) {
 		if r := f.records[name]; r != nil && r.visited == f.visit {
-			f.List.Hold(f.unlisted[name]...)
+			f.hold(name.Period, f.unlisted[name])
 			f.sow(head, r, f.unlisted[name])
 			delete(f.unlisted, name)
 		}

@@ -4,6 +4,7 @@ package feed
 // majority's disks, and the lease of the head before has run out. A peer that was cut off has stopped denying by then.
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type leases struct {
 	unled, crops []crop
 	// led is the latest version that has taken over.
 	led uint64
+	// listing has the latest version and epoch in which an update had entries.
+	listing wire.Period
 }
 
 // A crop has the entries of one update.
@@ -41,6 +44,21 @@ type crop struct {
 
 func (f *Feed) lease() time.Duration { return params.Lease(f.owner.Genesis.Epoch) + params.HeadSpread }
 
+// hold puts an update's entries on the list.
+func (f *Feed) hold(p wire.Period, entries []rules.Entry) {
+	if len(entries) > 0 {
+		f.listing = wire.Period{Version: max(f.listing.Version, p.Version), Epoch: max(f.listing.Epoch, p.Epoch)}
+		f.limitProlonging()
+		f.List.Hold(entries...)
+	}
+}
+
+// limitProlonging lets an entry skip its lease only if all will have it, or be stale, before a shown one of its item expires.
+// It goes by the updates, since nothing expires while a peer catches up.
+func (f *Feed) limitProlonging() {
+	f.List.ProlongFrom(lo.Ternary(f.listing.Version <= f.led, rules.Before(f.listing.Epoch, rules.Retain)+1, math.MaxUint64))
+}
+
 // sow takes an update's entries, and the first whole head that names it.
 func (f *Feed) sow(head, update *record, entries []rules.Entry) {
 	f.List.Settle(entries...)
@@ -50,6 +68,7 @@ func (f *Feed) sow(head, update *record, entries []rules.Entry) {
 // startLeases takes a whole head, after all that it names.
 func (f *Feed) startLeases(head *record, since time.Duration) {
 	f.noteLead(head)
+	f.limitProlonging()
 	end := since
 	if head.prompt && f.Standing.Stale(f.Standing.judgedAt) == "" {
 		if end -= params.Idle; f.heads.firm != nil {

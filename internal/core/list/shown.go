@@ -28,7 +28,7 @@ func (l *List) Show(entries ...Entry) {
 func (l *List) showLike(k key, e Entry) {
 	for _, t := range l.epochs {
 		switch {
-		case e.Count <= 0:
+		case e.Count <= 0, t.epoch > e.CountedIn && !l.prolongs(e.CountedIn):
 		case !l.bars.Reported(e), l.bars.Reported(t.entry(k)):
 			l.show(t, k, maxCount)
 		case t.epoch == e.CountedIn:
@@ -37,10 +37,19 @@ func (l *List) showLike(k key, e Entry) {
 	}
 }
 
-// lasting returns the best of an item's shown entries that do not expire next.
+// ProlongFrom sets the first epoch whose shown entries let later ones of their items be shown without a wait.
+func (l *List) ProlongFrom(epoch uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.prolongFrom = epoch
+}
+
+func (l *List) prolongs(epoch uint64) bool { return epoch > l.oldest && epoch >= l.prolongFrom }
+
+// lasting returns the best of an item's shown entries that may be prolonged.
 func (l *List) lasting(k key) (e Entry) {
 	for _, t := range l.epochs {
-		if t.epoch > l.oldest {
+		if l.prolongs(t.epoch) {
 			e = l.better(e, t.entryAt(shown, k))
 		}
 	}
@@ -96,6 +105,20 @@ func (l *List) Certified(item evidence.Item) (Entry, bool) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return l.best(keyOf(item), 0)
+}
+
+// Held returns the entries that are.
+func (l *List) Held() (held []Entry) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, t := range l.epochs {
+		for _, s := range t.slots {
+			if s&shown.bit() != 0 {
+				held = append(held, t.entryIn(s, key{item: t.itemAt(s.place())}))
+			}
+		}
+	}
+	return held
 }
 
 // Entries counts them all, held or shown.

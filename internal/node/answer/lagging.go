@@ -19,7 +19,7 @@ type Search func(item evidence.Item, now time.Time) (age time.Duration, found, w
 // and how long ago it was counted.
 func (m Moment) StillFlags(item evidence.Item, g *genesis.Genesis, now time.Time, search Search) (age time.Duration, flags bool) {
 	if !m.lags {
-		return m.listedBeforeHeld(item, g, now, search)
+		return m.listedBeforeHeld(item, now, search)
 	}
 	if v := verdict(client.Standing{}, m.Doubt, m.list, item); v.Status == client.Popular {
 		return max(0, now.Sub(g.StartOf(v.CountedIn))), true
@@ -28,11 +28,10 @@ func (m Moment) StillFlags(item evidence.Item, g *genesis.Genesis, now time.Time
 	return age, flags
 }
 
-func (m Moment) listedBeforeHeld(item evidence.Item, g *genesis.Genesis, now time.Time, search Search) (age time.Duration, listed bool) {
+func (m Moment) listedBeforeHeld(item evidence.Item, now time.Time, search Search) (age time.Duration, listed bool) {
 	if _, why := m.Doubt.Lookup(item); m.Stale || why != list.WhyHeld {
 		return 0, false
 	}
-	held, _ := m.list.Certified(item)
 	age, listed, _ = search(item, now)
-	return age, listed && g.EpochAt(now.Add(time.Second-1-age)) < held.CountedIn // A fetched note may be of the held entry itself.
+	return age, listed
 }

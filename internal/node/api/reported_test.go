@@ -56,12 +56,6 @@ func TestAHeldListingDoesNotHideThatAnItemWasPopular(t *testing.T) {
 		}
 		f.list.Hold(list.Entry{Item: item, Count: 9, CountedIn: 7})
 	}
-	first := stamped(0xdd)
-	f.list.Hold(list.Entry{Item: first, Count: 9, CountedIn: 7})
-	f.local.Past.Note(first, time.Now().Add(-time.Second))
-	if got := rulestest.Must(node.Lookup(t.Context(), hex.EncodeToString(first.Fingerprint()), "stamp")); got.Remembered != nil {
-		t.Errorf("the note of a held entry gives it away: %+v", got)
-	}
 }
 
 func TestAHeldListingMakesNoBatchStale(t *testing.T) {

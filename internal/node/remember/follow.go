@@ -26,6 +26,7 @@ const maxWaiting = 1 << 16
 type List interface {
 	ChangesToRemember(cursor uint64, limit int) (changes []list.Entry, next uint64, ok bool)
 	Counted(yield func(list.Entry) bool)
+	Held() []list.Entry
 	Withdrawn(item evidence.Item) bool
 	Lookup(item evidence.Item) (list.Entry, bool)
 	Bars() rules.Bars
@@ -163,6 +164,15 @@ func (f *follower) unnoted(item evidence.Item) uint32 {
 	f.store.mu.RLock()
 	defer f.store.mu.RUnlock()
 	return max(f.taken[item], f.store.held[item])
+}
+
+// awaited returns a test for the notes of entries that wait for their lease now. Those are written as they are shown, or lapse.
+func (f *follower) awaited() func(rules.Note) bool {
+	oldest, hashes := f.list.Oldest(), map[uint64]bool{}
+	for _, e := range f.list.Held() {
+		hashes[hashOf(f.nameOf(e))], hashes[hashOf(AsReported(e.Item))] = true, true
+	}
+	return func(n rules.Note) bool { return n.CountedIn >= oldest && hashes[n.Hash] }
 }
 
 // hold has the store hold what was taken.

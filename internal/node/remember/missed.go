@@ -264,8 +264,8 @@ func earliest(a, b uint64) uint64 { return cmp.Or(min(a, b), a, b) }
 
 // fetch notes what was listed since some time, and says whether all was decided.
 func (s *Store) fetch(ctx context.Context, net Network, since, gap time.Time) (decided bool) {
-	w := walk{store: s, net: net, since: since, forGap: true}
-	past, walked := net.Past(), make(chan bool, 1)
+	past, walked := net.Past(), make(chan bool, 1) // First, so that the list has all that it leads to.
+	w := walk{store: s, net: net, since: since, forGap: true, awaited: s.follower.Load().awaited()}
 	walking, end := context.WithTimeout(ctx, patience)
 	go func() {
 		defer end()

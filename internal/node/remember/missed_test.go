@@ -1012,3 +1012,25 @@ func TestOnlyAStartOrALossKeepsAStoreFromBeingRefilled(t *testing.T) {
 		need("after the loss's fetch", true, true)
 	})
 }
+
+func TestAFetchBringsNoHeldEntryIntoTheMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, now := newAbsence(t), time.Now()
+		member := a.member(9, DefaultBudgetBytes)
+		a.add(member, 0, 1, a.began)
+		a.add(member, 0, 2, now)
+		held := []rules.Entry{{Item: item(0), Count: 4, CountedIn: a.epochAt(now)}, {Item: item(1), Count: 4, CountedIn: a.epochAt(now)}}
+		a.list.Expire(a.epochAt(now) - rules.Retain)
+		a.list.Hold(held...)
+		s, stop := a.start()
+		defer stop()
+		time.Sleep(5 * time.Second)
+		if past, early := known(s, 0, 1, a.began), known(s, 0, 2, now); past != 1 || early != 0 {
+			t.Errorf("it remembers %d of 1 past listing, and %d that are held", past, early)
+		}
+		a.list.Show(held...)
+		if time.Sleep(2 * pollEvery); known(s, 0, 2, now) != 2 {
+			t.Errorf("it remembers %d of the 2 once they are shown", known(s, 0, 2, now))
+		}
+	})
+}

@@ -31,6 +31,8 @@ type walk struct {
 	since time.Time
 	// forGap says that listings may have been missed. It then notes all that it finds, looks behind every break, and does not give up.
 	forGap bool
+	// awaited says which of those notes are left to the follower.
+	awaited func(rules.Note) bool
 
 	// wanted is in ascending order.
 	wanted []rules.Ref
@@ -114,6 +116,9 @@ func (w *walk) visit(ctx context.Context, ref rules.Ref, again bool) bool {
 	for w.store.crowded() && sleep(ctx, pollEvery) { // Follow makes room.
 	}
 	for _, given := range s.Notes {
+		if w.awaited(given) {
+			continue
+		}
 		n := w.net.noteOf(given)
 		if w.drawn > 0 { // It is behind a break.
 			w.store.loose.add(n)
