@@ -33,13 +33,16 @@ func (k *Keeper) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
 	})
 	mates, others := k.partners[:len(k.seat.Router.Mates)], k.partners[len(k.seat.Router.Mates):]
 	fetched := k.enough(now, mates) && lo.CountBy(others, k.vouches) >= len(others)/3 || lo.CountBy(k.partners, k.isLevel) == len(k.partners)
-	fetched = fetched || k.founded(now, mates)
+	filled, lost := k.judgeAbsence(mates)
+	fetched = fetched && (filled || lost) || k.founded(now, mates)
 	expired := waited > time.Duration(k.seat.Rules.Reach()+keptEpochs)*k.seat.EpochLength()
 	if fetched && (awaited == 0 || waited > patience) || expired {
 		k.caughtUp, k.levelIn, k.roundAt, k.roundIn = true, min(max(k.levelIn, k.roundIn), now.Epoch), now.Mono, now.Epoch
 		v, lostIn := k.seat.Rules, min(k.store.lostIn, now.Epoch)
 		if expired {
 			lostIn = 0
+		} else if lost {
+			lostIn = now.Epoch
 		}
 		k.store.improve(true, lostIn)
 		k.store.markLevel(v.Roster.Version, k.levelIn)
@@ -49,14 +52,29 @@ func (k *Keeper) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
 	}
 }
 
-// inheritPast ends the doubt of a keeper that had lost its reports, once it has all those of a mate that has not, or of every other partner.
+// judgeAbsence is for a keeper that has lost nothing itself, but has been away. What a majority saved meanwhile is filled in
+// by a mate that has caught up with its past, or by half of the committee that have theirs. It may be lost if a majority have not.
+func (k *Keeper) judgeAbsence(mates []*partner) (filled, lost bool) {
+	if k.caughtUp || k.store.lostIn != 0 || k.roundIn < k.seat.Rules.Roster.FromEpoch {
+		return true, false
+	}
+	level := lo.Filter(mates, func(p *partner, _ int) bool { return k.isLevel(p) })
+	intact := lo.CountBy(level, func(p *partner) bool { return p.word&(hasPast|firstStart) != 0 })
+	majority := k.seat.Rules.Layout.Majority(k.seat.Committee())
+	filled = len(mates)-intact < majority || lo.SomeBy(level, (*partner).bearsPast)
+	return filled, !filled && len(level)-intact >= majority
+}
+
+func (p *partner) bearsPast() bool { return p.word&(hasPast|isCaughtUp) == hasPast|isCaughtUp }
+
+// inheritPast ends the doubt of a keeper that had lost its reports, once it has all those of a mate that lacks none, or of every other partner.
 // Any partner will do for a newcomer, whose mates may all be new.
 func (k *Keeper) inheritPast(now role.Moment) {
 	s, version := k.store, k.seat.Rules.Roster.Version
 	if !k.caughtUp || s.lostIn == 0 && s.pastFrom <= version {
 		return
 	}
-	gave := func(p *partner) bool { return p.word&(hasPast|hasMore) == hasPast && len(p.settled(now)) == 0 }
+	gave := func(p *partner) bool { return p.bearsPast() && p.word&hasMore == 0 && len(p.settled(now)) == 0 }
 	mates, others := k.partners[:len(k.seat.Router.Mates)], k.partners[len(k.seat.Router.Mates):]
 	if previous := k.seat.Rules.Previous; previous != nil && k.seat.Self >= previous.NextID {
 		mates = k.partners

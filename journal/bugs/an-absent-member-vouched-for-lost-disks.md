@@ -1,0 +1,18 @@
+# A member that had been away vouched for those that lost their disks (J84)
+
+**Fixed.**
+
+**Found by** a model that tested the operator's tools on real processes, and had not written them.
+
+**How it showed.** One of five was down while three saved a report. The other four were then restored from earlier backups, or wiped, and the fifth came back. All signed a count of 0, and the tally was not stale.
+
+**Cause.** A member took the past from any mate that had lost no disk. That does not say that the mate was there when the reports were saved.
+
+**Fix.** A member that has been away keeps its past only if it is level with a mate that has caught up and has its own, or with so many that have theirs that the rest are no majority. If a majority lack it, so does this member.
+Nobody takes the past from one that has yet to catch up. On real processes the tallies are now stale, with a warning: after a restore, after a wipe, and if the fifth was only paused.
+
+**Rejected on paper.** Going by the last epoch in which the absent member was level. A report can be saved within a second of its going.
+
+**Cost.** If most of a committee lose their disks at once, and the rest were down or heard too few neighbours meanwhile, tallies are stale for a window unless the twin has the reports. That is so even if the rest had missed nothing, since they cannot know that. Listings go on.
+
+**Test.** `TestAKeeperThatWasAwayVouchesForNothingThatItMissed` (internal/core/window).
