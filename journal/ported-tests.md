@@ -143,7 +143,7 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `TestAWipedPeerThatLiarsVouchForDeniesNoListedItem`, `TestExpelledMembersClaimsListNothing`, `TestADisputeThatIsNeverSettledStopsNoListing`, `TestPeersWithOldDisksDenyNothingThatAnAbsentStrangerHas`, `outside.goesOnWithout`, the lookups of both growth tests and of `TestRosterChangesUnderLoad`, and the times in `sim.surge` | `popular` by some time | They allow for the lease | read: yes; the old times cannot be met, and each adds one lease and stays within promise 1. In the growth tests a recount gains that time too, which is **easier** |
 | the end of `TestSevenOperatorsWhoTrustNobody` | a few claims hide no past listing | It passed on a count of 4 that the window raised to 9 within a second, and now asks for 9. `api.TestAFewClaimsDoNotHideThatAnItemWasPopular` has the former case, but not its header and ports | read: it was weaker. `mail.TestAFewClaimsHideNoPastListingFromTheHeaderOrThePorts` now has the old case on real processes, with `check`, the header and both ports, and passes |
 | `TestAFullNodeOfTheLargestNetworkMeetsItsMemoryTarget`; `TestANetworkHasAllThatItSaved` | as named | The first now sends heads too. In the second, the wiped peer is given time to show the listings | read: yes. The budget is the same, and no peer that kept its disk gets more time |
-| the checker's `hasJustLeft` and `stillHeld` | a listing lasts an epoch | A leaver may be stale as soon as its own clock drops it, though its epoch has not moved (roster seed 1). For the other, see U37 | read: each is weaker only within the 2 s that a sound clock is allowed. `stillHeld` goes by the epoch of the answer, so it also allows them to a cut-off peer whose clock is right |
+| the checker's `hasJustLeft` and `stillHeld` | a listing lasts an epoch | A leaver may be stale as soon as its own clock drops it, though its epoch has not moved (roster seed 1). For the other, see U37 | read: each is weaker only within the 2 s that a sound clock is allowed. `stillHeld` goes by the epoch of the answer, so it also allows them to a peer whose clock is right, in the first epoch after it was cut off |
 | `registry.TestASplitInHalvesDoesNotHandTheRosterToTheLiars` (R16) | as named | Its mark is off. It took all the silent for the ballot, and now takes `Absent`, as the service does, over three versions. It wants exactly 200 left | read: yes; the old limit was 200 or more. Liars are then half, which has a marked test |
 | `loseHalf`, in `growth.TestNetworkOutlivesItsFounders` | a network recovers from an exodus of half | It demanded that half be dropped with no operator, which is R16. The operators now give their word, and no limit has changed. `TestAnExodusOfHalfEndsWithNoOperator` has the recovery without it, and allows the four epochs more of A60 | read: **weaker, by design.** With no operator, recovery takes four epochs more, and is tested among six members with no mail flowing |
 | the case `expired` of `verify.TestClearings` (F3) | an expired clearing still verifies | Its file said that a clearing held for a day, though a newcomer had ended it after five epochs, and the next case refuses that file. It must now be refused later too. `TestAClearingThatRanItsTimeStaysValid` has what it guarded | read: yes; the old case demanded F3 |

@@ -201,7 +201,7 @@ func (r *run) keptFor(item history.ItemID, a history.Answer, t, end Time) bool {
 // has a whole epoch to do so.
 func (r *run) stillHeld(a history.Answer, t Time) bool {
 	until := r.heldUntil(a.Sent)
-	if a.Epoch > 0 && r.endOf(a.Epoch) <= a.Sent { // Its clock was still in the epoch before.
+	if a.Epoch > 0 && a.Epoch+1 == r.epochAt(a.Sent) { // Its clock was still in the epoch before.
 		until = r.heldUntil(a.Sent - clockBound)
 	}
 	return t+r.Header.Epoch <= until || r.feed.freshAgain(a.Peer, t) < until
