@@ -281,6 +281,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | J63 | [A late version voids certificates of heads and clearings](bugs/a-late-version-voids-heads-and-clearings.md) |
 | | [An announcement that was never served kept a node stale](bugs/an-unserved-announcement-kept-a-node-stale.md) |
 | F78 | [The milter deleted waiting mail before the node had synced it](bugs/the-milter-deleted-mail-before-the-node-had-synced-it.md) |
+| Y82 | [A reboot hid a slow campaign that had just been completed](bugs/a-reboot-hid-a-completed-slow-campaign.md) |
 | Y80 | [A lapsed entry ended a new one's lease](bugs/a-lapsed-entry-ended-a-new-ones-lease.md) |
 | Y61 | [A restart put held listings in the memory](bugs/a-restart-put-held-listings-in-the-memory.md) |
 | | [The outside checks did not know the lease (U38, U39): partly open](bugs/the-outside-checks-did-not-know-the-lease.md) |

@@ -47,7 +47,7 @@ type journal struct {
 	// whole says that the peer has caught up on this disk, or has had it since before any report was kept.
 	whole   bool
 	wholeAt store.Mark // is synced before that is noted
-	// keptUntil is the last epoch of the run before this one, if its log is whole.
+	// keptUntil is the last epoch of the run before this one, unless its log is known to lack something.
 	keptUntil uint64
 	notedIn   uint64 // the file of the last note
 	// outdated says that this note says less than it could.
@@ -116,14 +116,14 @@ func (s *Store) Replayed(restored bool) {
 	if s.compact(); restored {
 		s.lostIn = blank
 		s.Doubt()
-	} else if s.whole {
+	} else if s.lostIn != blank {
 		s.keptUntil = s.notedIn
 	}
 }
 
 // Doubt is for a start whose log may lack something that it once had. The peer vouches for nothing until it has caught up.
 func (s *Store) Doubt() {
-	s.whole, s.keptUntil = false, 0
+	s.whole = false
 	if clear(s.levelIn); s.notedIn != 0 {
 		s.note(s.notedIn)
 	}

@@ -233,7 +233,7 @@ func (k *Keeper) noteGrowth(now role.Moment, item evidence.Item, epoch uint64) {
 			}
 		}
 	}
-	if newest = max(newest, epoch); records >= k.seat.Sizes().Need && k.keptIn(now, newest) {
+	if newest = max(newest, epoch); records >= k.seat.Sizes().Need && (k.keptIn(now, newest) || k.member.StoredOf(item, newest) > 0) {
 		k.out.Grown = append(k.out.Grown, role.Growth{Item: item, Epoch: newest})
 	}
 }
