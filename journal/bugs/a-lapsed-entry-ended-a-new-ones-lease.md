@@ -6,8 +6,8 @@
 
 **Cause.** An entry skips [the lease](../the-lease.md) if its item has a shown one that does not expire next. Nothing expires until a starting node has an epoch, so the lapsed entry in its log passed for such a one.
 
-**Fix.** That test also goes by the epoch of the latest update with entries.
+**Fix.** That test also goes by the epoch of the latest update with entries. At first it also held a higher count of the same epoch, and the promise check caught a follower that showed 4 for 12 (`clearings_rollback`). Such a count prolongs nothing, so it never waits.
 
-**Test.** `TestARestartDoesNotEndTheLeaseOfAnItemThatIsListedAgain`.
+**Tests.** `TestARestartDoesNotEndTheLeaseOfAnItemThatIsListedAgain`, `TestAHigherCountThatProlongsNothingIsNotHeld`.
 
 **Cost.** None.

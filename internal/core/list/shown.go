@@ -46,16 +46,6 @@ func (l *List) ProlongFrom(epoch uint64) {
 
 func (l *List) prolongs(epoch uint64) bool { return epoch > l.oldest && epoch >= l.prolongFrom }
 
-// lasting returns the best of an item's shown entries that may be prolonged.
-func (l *List) lasting(k key) (e Entry) {
-	for _, t := range l.epochs {
-		if l.prolongs(t.epoch) {
-			e = l.better(e, t.entryAt(shown, k))
-		}
-	}
-	return e
-}
-
 func (l *List) show(t *table, k key, count int) {
 	s := *t.find(k)
 	if s&shown.bit() == 0 {

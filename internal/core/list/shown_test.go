@@ -36,3 +36,13 @@ func TestAnEntryIsHeldIfThoseThatAreShownExpireNext(t *testing.T) {
 		t.Errorf("it is %+v (%q)", e, why)
 	}
 }
+
+func TestAHigherCountThatProlongsNothingIsNotHeld(t *testing.T) {
+	l := list.New()
+	l.Add(entry(1, 4, 2))
+	l.Expire(2)
+	l.Hold(entry(1, 12, 2), entry(1, 12, 3))
+	if e, _ := l.Lookup(rulestest.Item(1)); e != entry(1, 12, 2) {
+		t.Errorf("it is %+v", e)
+	}
+}
