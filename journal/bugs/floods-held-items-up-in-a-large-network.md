@@ -16,6 +16,9 @@ The test once failed with no promise broken: both of its home's campaigns had be
 **What is not shown.** A run at 400,000, with a jury of 40, still lacked an item 51 s after the last had come. It was stopped there, after half an hour and 8 GiB.
 Ten minutes give a prover 18 tries, and the first three left one item in 18. If tries fail independently, that leaves one in 30 million, which is arithmetic and not a run.
 
+**Under protocol 7 (U29).** `tallylab scale junk --nodes 400000 --for 12s --homes 3 --size jury_size=80 --overtime 10m` listed all 128 items with the right count, within about a minute of the ten allowed; the p99 was 53 s. So they are late, and not lost.
+But 19% of the answers were stale. That remains, and its cause is not traced.
+
 **Left to try,** for the delay: [handing levels from one jury to the next](../offers.md#what-is-missed).
 
 **Found by** `make scale`.

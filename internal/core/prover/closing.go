@@ -23,6 +23,9 @@ type closer struct {
 	stragglers flow.FIFO[role.Growth]
 	// begun is set by the first tick, before which it is told of all that the log has.
 	begun bool
+	// startedIn is the epoch of the peer's start, and now the time of the last tick.
+	startedIn uint64
+	now       role.Moment
 }
 
 func newCloser() closer {
@@ -56,7 +59,7 @@ func (c *closer) FirstNeeded() uint64 {
 }
 
 func (p *Prover) closeEpochs(now role.Moment) {
-	p.begun = true
+	p.begun, p.now, p.startedIn = true, now, p.seat.Rules.Genesis.EpochAt(now.Wall.Add(-now.Mono))
 	room := max(1, now.Budget(params.TickReports))
 	for _, epoch := range slices.Sorted(maps.Keys(p.byEpoch)) {
 		items := p.byEpoch[epoch]
@@ -131,6 +134,10 @@ func (p *Prover) source(item evidence.Item, countedIn uint64) Source {
 func (p *Prover) planDebt(now role.Moment, item evidence.Item) (next plan, news bool) {
 	d := p.debtOf(item)
 	if d == nil {
+		return plan{}, false
+	}
+	if p.Unsound && d.countedIn < p.startedIn && now.Epoch <= d.countedIn+rules.Retain { // Peers that are not back yet may still show it.
+		p.set(now, p.watch(now, item), now.Mono+params.Idle)
 		return plan{}, false
 	}
 	if d.passedOver <= params.DoubtfulTries && now.Epoch < d.countedIn+rules.MaxLate {

@@ -119,6 +119,7 @@ func (s *Store) Replayed(restored bool) {
 	} else if s.lostIn != blank {
 		s.keptUntil = s.notedIn
 	}
+	s.StartedBlank = s.lostIn == blank
 }
 
 // Doubt is for a start whose log may lack something that it once had. The peer vouches for nothing until it has caught up.

@@ -32,6 +32,8 @@ type Store struct {
 	journal
 	// FirstStart says that the peer has never run before, and so has all that it has ever signed for.
 	FirstStart bool
+	// StartedBlank says that its log was empty or old at this start.
+	StartedBlank bool
 	// run names the order of the shelves' entries, which is another after each start or shedding.
 	run uint64
 	// reach is the window in epochs, and oldest the first epoch whose count can be asked for.
