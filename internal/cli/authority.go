@@ -11,12 +11,14 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/samber/lo"
 	"github.com/spf13/cobra"
 
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/authority/service"
 	"tallyfold.org/tallyfold/internal/network/card"
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
@@ -100,9 +102,13 @@ func installFromLink(ctx context.Context, dir, text string) error {
 	if err != nil {
 		return err
 	}
-	keys, err := home.ReadKeys(dir)
+	keys, err := keysUnlessFollower(dir)
+	if err != nil {
+		return err
+	}
+	stranger, err := sig.Generate(rand.Reader) // A follower calls as one.
 	if err == nil {
-		_, err = remote.Install(ctx, dir, keys[0], link)
+		_, err = remote.Install(ctx, dir, lo.FirstOr(keys, stranger), link)
 	}
 	return err
 }

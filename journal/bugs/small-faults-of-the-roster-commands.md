@@ -11,3 +11,6 @@
 | A joiner's `status` called it a follower, and told it to join (U35) | It runs as one until it has a place | Its roles also have `applicant` | `TestANewcomerServesAtOnce` |
 | An empty `attendance.json` stopped an authority, with no advice | | The error says to delete it | none: only words |
 | A purge left the authority's unit enabled | `postrm` named two units of three | It names all | none |
+| `install` refused a follower's folder | It wanted a key | A follower needs none | `TestInstallMendsAFollowersFolder` |
+| After a `rekey` and a `leave`, `join` could apply with the replaced key | It took the first by name | It takes the last that a roster names, or else the newest | `TestAPeerJoinsAgainWithTheKeyThatItLeftWith` |
+| `doctor` passed a damaged `formats.json`, which stops the start | It did not read that | It does | `TestEachAilmentIsFoundWithItsFix` |

@@ -151,6 +151,7 @@ var ailments = []struct {
 		w.configure()
 	}, "FAIL ports", "change dns.listen"},
 	{"bad allow list", nil, func(w *ward) { w.write("allow.txt", "? ? ?") }, "FAIL settings", "none will start"},
+	{"damaged formats", nil, func(w *ward) { w.write("formats.json", "{") }, "FAIL disk", "will not start"},
 	{"an idle allow entry", nil, func(w *ward) { w.write("allow.txt", "signer d=a.example") }, "FAIL allow allow.txt: line 1", "are in force"},
 
 	{"a newer program's log", nil, func(w *ward) {

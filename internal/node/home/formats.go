@@ -26,24 +26,32 @@ func Formats() map[string]int {
 	}
 }
 
-// ClaimFormats refuses a folder that has a later format, which this program might misread and overwrite.
-// It marks any other. The caller must hold the folder's lock.
-func ClaimFormats(dir string) error {
+// readFormats refuses a folder that has a later format, which this program might misread and overwrite.
+func readFormats(dir string) (map[string]int, error) {
 	path, known := filepath.Join(dir, formatsFile), Formats()
 	marked, err := disk.Load(path, maxSmallFile, func(text []byte) (marked map[string]int, err error) {
 		err = json.Unmarshal(text, &marked)
 		return marked, err
 	})
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w; if no newer tallyfold has run in this folder, remove that file", err)
+		return nil, fmt.Errorf("%w; if no newer tallyfold has run in this folder, remove that file", err)
 	}
 	for format, version := range marked {
 		if version > known[format] {
-			return fmt.Errorf("a newer tallyfold has written the %s in %s, in version %d; install that one again",
+			return nil, fmt.Errorf("a newer tallyfold has written the %s in %s, in version %d; install that one again",
 				format, dir, version)
 		}
 	}
-	if !maps.Equal(marked, known) {
+	return marked, nil
+}
+
+// ClaimFormats marks a folder, unless it has a later format. The caller must hold the folder's lock.
+func ClaimFormats(dir string) error {
+	marked, err := readFormats(dir)
+	if err != nil {
+		return err
+	}
+	if path, known := filepath.Join(dir, formatsFile), Formats(); !maps.Equal(marked, known) {
 		text, _ := json.Marshal(known) // Strings and numbers always encode.
 		// A full disk stops only an upgrade: the old marks would let the last release misread what this one writes.
 		if err := disk.Write(path, append(text, '\n'), disk.Public); err != nil && marked != nil {

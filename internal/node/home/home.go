@@ -109,6 +109,9 @@ func (h *Home) checkNetwork() (marked bool, err error) {
 
 // CheckData says why the node in dir would refuse its data, and changes nothing. A follower's self is zero.
 func CheckData(dir string, g *genesis.Genesis, self roster.Member, latest *roster.Roster) error {
+	if _, err := readFormats(dir); err != nil {
+		return err
+	}
 	h := &Home{Dir: dir, Genesis: g}
 	if _, err := h.checkNetwork(); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
