@@ -11,6 +11,7 @@
 **Such pleas were not spread,** so they were lost once all of the member's neighbours had lost their disks, even in turn. They now travel as any other does, while a kept roster names the key. With a window that is until 1,024 more keys have gone.
 
 **What remains.** With no window it is for eight versions, and beyond 1,024 members not at all. To take a plea whose key no roster names would let liars fill that room with made-up members.
+So the rest needs a new protocol: the sender must prove that the key had that id, or rosters with no window must name former keys too. A member could instead drop its old requests when it is handed none, but that loses true ones (C11).
 
 **Tests.** `TestAMemberThatReturnsIsHandedItsLastPlea`, `TestAMemberThatReturnsIsHandedItsLastPleaThoughDisksWereReplacedInTurn`, `TestOthersPleasCountUntilTheyHaveNoVoiceAndAreKeptForTheirReturn`.
 

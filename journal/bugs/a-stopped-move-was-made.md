@@ -17,3 +17,5 @@ the address on the latest roster, which by then was the new one.
 **Attacked.** Each half of the fix was taken out, and its test failed. It held.
 
 **Found by** a review of `2365766`.
+
+**Why the rest cannot be fixed.** In that test the authorities have decided on the draft. To take the move out, they would draw for a second draft of one version, which lets the asker choose between seeds, and forks the roster if a quorum have signed. Any earlier deadline has the same race with the withdrawal.

@@ -11,3 +11,5 @@
 **Tests.** `TestTheRestDenySoonAfterAnExodusAndAReseed`.
 
 **Cost.** A peer keeps a few numbers about eight past versions, where it kept them about one.
+
+**The finder's script** and its control end undecided, since they wait for all three to be dropped unasked. That could leave two liars among three (R16), so only two now are. Both pass with `authority absent --gone`. Without it the rest were ready 8.2 epochs after the drop, in one run.

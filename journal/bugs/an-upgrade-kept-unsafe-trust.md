@@ -11,3 +11,6 @@
 **Tests.** `TestANetworkThatNeverNamedItsTrustGetsTheSafeOne` (internal/authority/service).
 
 **Cost.** The old trust holds until that version is in force, some four epochs after the upgrade. A network that 32c8f12 founded with both parties trusted cannot be told from the others, and must vote again.
+
+**The finder's script** still exits 1, since it claims within seconds of the upgrade. It exits 0 if it first waits for that version.
+A node could go by the safe trust from its own upgrade. But it cannot tell these networks from the lab's of 32c8f12, or any other that chose to trust both, and would demote their earlier listings. Nodes and `verify` would also disagree, as only a version has a date that all know.

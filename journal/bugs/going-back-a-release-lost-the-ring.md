@@ -20,3 +20,4 @@ To refuse the folder would let an operator put the file back, but would stop one
 
 **The scripts of B5, B6 and B8,** and their controls, wait for 958722a to answer from a folder in which this release has run. So they now end undecided, at its refusal.
 To meet them it would have to read what protocol 7 logs, and the ring. It can read neither, and would deny what is in them, which is the bug.
+All six pass once ported. B5 and B8 then demand that refusal, and that this release still has the listing and the tally. In B6, 32c8f12 leaves the ring.

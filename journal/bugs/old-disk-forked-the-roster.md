@@ -26,6 +26,8 @@ It does not dial them: that would need a second signed exchange, to save a wait 
 **Still open:** `TestASnapshotCannotForkThoughHalfOfTheMembersDenyTheLostVersion`. If the lost version reached only liars and members that are now away, all that the authority hears is as after a plain reboot.
 Even hearing every member would not do, as it may have reached only liars. A snapshot with the machine's memory is a second running copy, which nothing in it can know.
 
+**An attempt that failed.** We waited for three fifths of the members, and for two thirds. Either passes that test, and only moves its bound. With either, a rebooted authority made no version while half were away (`TestAnAuthorityVotesAgainAfterAReboot`), which is when drops are needed.
+
 **Two ways to make a fork harmless,** which we reasoned about and did not build. A closing head could name its successor's digest. But the other fork needs no closing head after sixteen epochs, or three if it drops the first one's members, and a fork lasts longer than that.
 A node could stop once it sees two rosters of one version. But the lost one may be with liars alone, who could then stop the network at any later time.
 

@@ -6,6 +6,8 @@
 
 **Why the first stays.** Honest jurors sign the same bytes if the reseed reaches them late, and what they listed must stand. Twelve epochs were already [too few](a-cut-off-authority-acted-alone.md) for that. Expelling the bought members does stop them at once.
 
+**An attempt that failed.** With three epochs in place of twelve, the forgery was refused. But an item with enough honest holders was then not listed while a version spread late (`TestDrawnClaimsMeetThoughTheVersionSpreadsLate`), which breaks promise 1.
+
 **The second** needs a newcomer who knows only the network's id. `join` asks the present authorities, and the argument that `status` prints for `follow` names a recent roster. That leaves `install` from a folder, and `follow` with that name cut off. With only genesis, both histories are equally true.
 
 **Expected to fail:** `TestAReseedEndsTheOldJuriesAtOnce` (internal/verify).

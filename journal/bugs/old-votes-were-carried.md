@@ -15,3 +15,5 @@
 **Tests.** `TestARestoreBeforeTheNextVersionBringsBackNoWithdrawnVote`, `TestASnapshotBringsBackNoWithdrawnVote`, `TestARestoredVoteForASizeIsJudgedByTheLatestVersion`, `TestARestoredAuthorityCarriesNoVoteThatHasEnded`, `TestTheBallotOfASilentAuthorityLapses`, `TestAVotedSizeStandsUntilItIsWithdrawn`, `TestNobodyIsAdmittedWhileARecordIsMissing` (internal/authority/service).
 
 **Cost.** A moved authority's waiting votes must be given again. Authorities of this release and of earlier ones do not count each other's ballots. After a reboot, a snapshot can still bring back a withdrawn vote (`TestARebootFromASnapshotBringsBackNoWithdrawnVote`, expected to fail). Setting votes aside at every reboot would lose true ones.
+
+**An attempt that failed.** We did set them aside at every reboot, and votes for sizes in force too. That test passed. But a vote that had been confirmed was never carried (`TestAuthoritiesThatAllBootFromSnapshotsLearnFromTheMembers`), and a voted size lapsed, which is J21 again. A lone authority has nothing that tells the two boots apart. Colleagues could hand back its last ballot, but that takes a new field in their states.

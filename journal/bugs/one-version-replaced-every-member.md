@@ -11,3 +11,5 @@
 **Tests.** `TestAVersionThatAdmitsPeersKeepsMostOfTheOldOnes` (internal/authority/change).
 
 **Cost.** Such leaves wait for the next version.
+
+**The finder's script** and its control end undecided. They wait for a leaver to show mail of its last epoch, of 4 s, and it has left before [the lease](../the-lease.md) is over. Both pass if they ask a newcomer, with the same limit.

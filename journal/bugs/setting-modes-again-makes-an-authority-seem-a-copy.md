@@ -14,6 +14,7 @@ To excuse it only when the memo matches would still pass files whose copy ran on
 **Fix.** A move changes the time at which the authority's folder was modified, and `chmod` and `chown` do not. While it runs, and as it stops, the service sets the votes' time of modification to the folder's. If the two are still equal, and the witness is the very one, its new time is excused.
 An authority still waits if both happen while it is stopped: a `chown -R`, and a file added to its folder or replaced there, as some editors do with `authority.toml`.
 That is U36. Files that were moved aside and back, under a start script that gives `chown -R`, leave the same times, and to pass those risks a fork. So the wait stays.
+We tried to excuse it while the memo matches. `TestNewModesAndNewSettingsMakeNoCopy` then passed, and `TestAWitnessThatWasMovedAwayAndBackShowsACopy` failed.
 
 **Found by** a tester of the fix for R90.
 
