@@ -372,6 +372,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | V4 | [An unsigned head let former members' update in](bugs/an-unsigned-head-let-a-forgery-in.md) |
 | O5, O6, U10 | [An upgrade deadlocked the authorities, and made juries narrow unasked](bugs/an-upgrade-deadlocked-the-authorities.md) |
 | U9 | [After an upgrade, a third of the members could make anything popular](bugs/an-upgrade-kept-unsafe-trust.md) |
+| O2 | [A very late version stranded the member that had it, or let it deny a listing](bugs/a-very-late-version-stranded-the-member-that-had-it.md) |
 | J81 | [A stray folder stopped past listings](bugs/a-stray-folder-stopped-past-listings.md) |
 | J80, J83 | [An upgrade in mid-vote deadlocked the authorities](bugs/an-upgrade-in-mid-vote-deadlocked-the-authorities.md) |
 | B7 | [Another member's data was accepted after a change of key, and by followers](bugs/anothers-data-was-accepted-after-a-rekey.md) |

@@ -66,6 +66,9 @@ func (b Book) NoteAnchor(v *rules.Version) {
 // Anchor says whether the peer may vote for a version's firm and closing heads of an epoch, and returns an anchor if they
 // must name one. A later epoch's will not do, as that leaves out what is still listed.
 func (b Book) Anchor(r *roster.Roster, epoch uint64) (names []rules.Name, anchored bool) {
+	if b.awaitsRelisting(r.Version) {
+		return nil, false
+	}
 	if !rules.NeedsClosing(r, epoch) {
 		return nil, true
 	}
