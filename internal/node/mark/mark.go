@@ -2,22 +2,18 @@
 //
 // The mark is a file beside the keys. It says how long the log was when it was last synced, which file
 // the mark itself is, and by when that was last changed. A copy of the log is too short for it, and a copy
-// of the mark is another file, or has changed since. A snapshot of a whole disk is older than the memo.
+// of the mark is another file, or has changed since. A snapshot of a whole disk is too short for the memo.
 //
 // A new owner changes the mark just as a copy over it does. So a node that stops seals it: it writes
 // its last mark in a file that no other has been in, or ever will be.
 package mark
 
 import (
-	"bytes"
 	"encoding/json"
-	"errors"
 	"hash/crc32"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -67,6 +63,7 @@ type contents struct {
 	// Later is the length of all files after the epoch Present together. Those are the counting window's.
 	Present uint64 `json:"present"`
 	Later   int64  `json:"later"`
+	User    uint32 `json:"user"`
 	Memo    memo   `json:"memo"`
 	Wiped   bool   `json:"wiped"`
 	Seal    uint32 `json:"seal"`
@@ -74,7 +71,12 @@ type contents struct {
 
 func read(dir string) (c contents, ok bool) {
 	text, err := disk.Read(filepath.Join(dir, FileName), fileBytes)
-	ok = err == nil && json.Unmarshal(text, &c) == nil && c.Format == 1
+	c, ok = parse(text)
+	return c, ok && err == nil
+}
+
+func parse(text []byte) (c contents, ok bool) {
+	ok = json.Unmarshal(text, &c) == nil && c.Format == 1
 	return c, ok
 }
 
@@ -104,15 +106,15 @@ func Check(dir string, lengths map[uint64]int64) Finding {
 	copied := stat.Ino != c.Inode || stat.Ctim != stat.Mtim || time.Unix(stat.Ctim.Unix()).After(c.ChangedBy)
 	copied = copied && (c.Seal == 0 || c.Seal != sealOf(dir))
 	backdated := c.ChangedBy.Sub(time.Unix(stat.Mtim.Unix())) > time.Hour // That is an operator's word.
-	last, recalled := c.Memo.read(dir)
-	switch latest := recalled && last.Equal(c.ChangedBy); {
-	case c.isLongerThan(lengths) || backdated || last.After(c.ChangedBy) || copied && !latest:
+	last, recalled := c.recall(dir)
+	switch latest := recalled && last.ChangedBy.Equal(c.ChangedBy); {
+	case c.isLongerThan(lengths) || backdated || last.isLongerThan(lengths) || copied && !latest:
 		return Restored
 	case copied:
 		return Moved
-	case c.Exact:
+	case c.Exact && !last.ChangedBy.After(c.ChangedBy):
 		return Intact
-	case c.Memo != "" && !latest:
+	case c.Memo != "" && last.ChangedBy.Before(c.ChangedBy):
 		return Rebooted
 	}
 	return Unknown
@@ -148,122 +150,4 @@ func (c contents) isLongerThan(lengths map[uint64]int64) bool {
 		}
 	}
 	return oldest <= c.Present && lengthAfter(c.Present, lengths) < c.Later // Files expire in order.
-}
-
-// Keeper keeps a mark up to date. It is not safe for concurrent use.
-type Keeper struct {
-	Dir string
-	// Exact has every change synced, so that the next start may find the log Intact.
-	Exact bool
-	// Wiped says that the folder has at some time lost its log.
-	Wiped bool
-
-	memo     memo
-	syncedAt time.Time
-	// file stays open between its syncs, as opening it costs more than writing it.
-	file  *os.File
-	inode uint64
-	space [fileBytes]byte
-}
-
-// Note must follow each sync of the log, before the peer is told of that. The files after the epoch present are noted together.
-func (k *Keeper) Note(lengths map[uint64]int64, present uint64) error {
-	return k.note(lengths, present, 0)
-}
-
-// Seal is the last Note of a run.
-func (k *Keeper) Seal(lengths map[uint64]int64, present uint64) error {
-	if err := errors.Join(k.Close(), k.refile()); err != nil {
-		return err
-	}
-	k.syncedAt = time.Time{}
-	return k.note(lengths, present, sealOf(k.Dir))
-}
-
-// refile moves the mark to a new file, where it seems a copy until the next note.
-func (k *Keeper) refile() error {
-	path := filepath.Join(k.Dir, FileName)
-	text, err := disk.Read(path, fileBytes)
-	if err != nil {
-		return err
-	}
-	return disk.Write(path, text, disk.Secret)
-}
-
-func (k *Keeper) note(lengths map[uint64]int64, present uint64, seal uint32) error {
-	if k.memo == "" {
-		c, _ := read(k.Dir)                   // Without one, it gets a new memo.
-		if c.Seal != 0 && k.refile() != nil { // The disk may be full. A backup of the sealed mark must not find its file.
-			if err := os.Remove(filepath.Join(k.Dir, FileName)); err != nil {
-				return err
-			}
-		}
-		k.memo = c.Memo.orNew(k.Dir)
-	}
-	if err := k.open(); err != nil {
-		return err
-	}
-	now := time.Now()
-	changedBy := now.Add(slack)
-	if !k.Exact { // After a power cut the file's times can be newer than its contents.
-		changedBy = changedBy.Add(syncEvery)
-	}
-	if _, err := k.file.WriteAt(k.text(changedBy, lengths, present, seal), 0); err != nil {
-		return errors.Join(err, k.Close())
-	}
-	k.memo.write(changedBy)
-	if !k.Exact && now.Sub(k.syncedAt) < syncEvery {
-		return nil
-	}
-	k.syncedAt = now
-	return errors.Join(k.file.Sync(), k.Close())
-}
-
-// text is the JSON of contents. A node wakes to write it several times a second, and encoding/json then costs as much as the write.
-func (k *Keeper) text(changedBy time.Time, lengths map[uint64]int64, present uint64, seal uint32) []byte {
-	b := strconv.AppendUint(append(k.space[:0], `{"mark":1,"inode":`...), k.inode, 10)
-	b = changedBy.UTC().AppendFormat(append(b, `,"changed_by":"`...), time.RFC3339Nano)
-	b = strconv.AppendUint(append(append(append(b, `","memo":"`...), k.memo...), `","present":`...), present, 10)
-	b = strconv.AppendInt(append(b, `,"later":`...), lengthAfter(present, lengths), 10)
-	if seal != 0 {
-		b = strconv.AppendUint(append(b, `,"seal":`...), uint64(seal), 10)
-	}
-	if k.Wiped {
-		b = append(b, `,"wiped":true`...)
-	}
-	b = append(strconv.AppendBool(append(b, `,"exact":`...), k.Exact), `,"lengths":{`...)
-	epochs := slices.DeleteFunc(slices.Sorted(maps.Keys(lengths)), func(epoch uint64) bool { return epoch > present })
-	for _, epoch := range epochs[max(0, len(epochs)-maxFiles):] {
-		b = strconv.AppendUint(append(b, '"'), epoch, 10)
-		b = append(strconv.AppendInt(append(b, `":`...), lengths[epoch], 10), ',')
-	}
-	b = append(bytes.TrimSuffix(b, []byte{','}), "}}"...)
-	for len(b) < fileBytes-1 {
-		b = append(b, ' ')
-	}
-	return append(b, '\n')
-}
-
-func (k *Keeper) open() error {
-	if k.file != nil {
-		return nil
-	}
-	f, err := disk.OpenOrMake(filepath.Join(k.Dir, FileName), os.O_WRONLY|unix.O_NONBLOCK)
-	if err != nil {
-		return err
-	}
-	var stat unix.Stat_t
-	if err := unix.Stat(f.Name(), &stat); err != nil {
-		return errors.Join(err, f.Close())
-	}
-	k.file, k.inode = f, stat.Ino
-	return nil
-}
-
-// Close lets go of the file until the next Note.
-func (k *Keeper) Close() (err error) {
-	if k.file != nil {
-		err, k.file = k.file.Close(), nil
-	}
-	return err
 }

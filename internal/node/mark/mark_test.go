@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"tallyfold.org/tallyfold/internal/knownbug"
@@ -83,6 +84,41 @@ func TestASnapshotIsNoticedUnlessTheMachineWasRebooted(t *testing.T) {
 	}
 	if t.Setenv(disk.MemoDirVariable, t.TempDir()); mark.Check(snapshot.Dir, log) != mark.Rebooted {
 		t.Errorf("after a reboot, found %d", mark.Check(snapshot.Dir, log))
+	}
+}
+
+// The storage alone loses power, and with it the mark's last note. The log had been synced.
+func TestAMarkThatLagsItsMemoIsNoRestoreIfTheLogIsWhole(t *testing.T) {
+	t.Setenv(disk.MemoDirVariable, t.TempDir())
+	onDisk, cached, log := mark.Keeper{Dir: t.TempDir()}, mark.Keeper{Dir: t.TempDir()}, lengths{5: 200}
+	if err := errors.Join(onDisk.Note(lengths{5: 100}, 6), os.CopyFS(cached.Dir, os.DirFS(onDisk.Dir)), cached.Note(log, 6)); err != nil {
+		t.Fatal(err)
+	}
+	if got := mark.Check(onDisk.Dir, log); got != mark.Unknown {
+		t.Errorf("found %d", got)
+	}
+}
+
+func TestAFolderThatMovesToAnotherUserIsNoBackupUntilItHasRunThere(t *testing.T) {
+	const first, second = 4242, 4243
+	root := t.TempDir()
+	t.Setenv(disk.MemoDirVariable, root)
+	run := func(command string) error { return exec.Command("sh", "-c", `cd "$0" && `+command, root).Run() }
+	if run("chmod 1777 . .. && mkdir old && chown 4242 old") != nil {
+		t.Skip("it takes root")
+	}
+	log := lengths{5: 100}
+	start := func(user int, dir string, want mark.Finding, leaves lengths) error {
+		k, err := mark.Keeper{Dir: filepath.Join(root, dir)}, syscall.Seteuid(user)
+		if got := mark.Check(k.Dir, log); got != want {
+			t.Errorf("in %s it found %d, want %d", dir, got, want)
+		}
+		return errors.Join(err, k.Note(leaves, 6), k.Close(), syscall.Seteuid(0))
+	}
+	err := errors.Join(start(first, "old", mark.Unknown, log), run("cp -a old new && cp -a old backup && chown -R 4243 new backup"),
+		start(second, "new", mark.Moved, lengths{5: 200}), start(second, "backup", mark.Restored, log))
+	if err != nil {
+		t.Fatal(err)
 	}
 }
 

@@ -1,48 +1,58 @@
 package mark
 
 import (
-	"crypto/rand"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
-	"time"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"tallyfold.org/tallyfold/internal/node/disk"
 )
 
-// A memo is the random name of an empty file in the machine's memory, which no snapshot of a disk has, and which a reboot loses.
-// The file's time is that of the latest mark which names it.
+// A memo is the random name of a file in the machine's memory, which no snapshot of a disk has, and which a reboot loses.
+// It has a copy of the latest mark. Each user who has run the node has one of that name, which the next can read.
 type memo string
 
-func (m memo) path() string {
-	return filepath.Join(disk.MemoDir(), "tallyfold-node-"+filepath.Base(string(m)))
+// open believes only a file that the user owns: anyone can write where memos are kept.
+func (m memo) open(user uint32, flag int) (*os.File, error) {
+	path := filepath.Join(disk.MemoDir(), fmt.Sprintf("tallyfold-node-%s-%d", filepath.Base(string(m)), user))
+	f, err := os.OpenFile(path, flag|unix.O_NOFOLLOW|unix.O_NONBLOCK, disk.Public)
+	if err != nil {
+		return nil, err
+	}
+	if info, err := f.Stat(); err != nil || info.Sys().(*syscall.Stat_t).Uid != user || info.Sys().(*syscall.Stat_t).Nlink != 1 {
+		return nil, errors.Join(os.ErrPermission, err, f.Close())
+	}
+	return f, nil
 }
 
-// read believes only this user, and the owner of dir: anyone can write where memos are kept.
-func (m memo) read(dir string) (last time.Time, ok bool) {
-	var file, folder unix.Stat_t
-	if unix.Lstat(m.path(), &file) != nil || unix.Stat(dir, &folder) != nil || file.Uid != folder.Uid && int(file.Uid) != os.Geteuid() {
-		return time.Time{}, false
-	}
-	return time.Unix(file.Mtim.Unix()), true
-}
-
-// orNew returns the memo if it is still there, and else makes one. If that fails, each start is as after a reboot.
-func (m memo) orNew(dir string) memo {
-	if _, ok := m.read(dir); ok {
-		return m
-	}
-	m = memo(rand.Text())
+// recall returns the latest mark in the memos of a mark's writer, this user, root, and the owner of dir.
+func (c contents) recall(dir string) (last contents, found bool) {
 	var folder unix.Stat_t
-	if os.WriteFile(m.path(), nil, disk.Secret) == nil && unix.Stat(dir, &folder) == nil {
-		_ = os.Lchown(m.path(), int(folder.Uid), -1) // Only root may, and need.
+	_ = unix.Stat(dir, &folder) // Its owner is then taken for root.
+	for _, user := range []uint32{c.User, uint32(os.Geteuid()), 0, folder.Uid} {
+		f, err := c.Memo.open(user, os.O_RDONLY)
+		if err != nil {
+			continue
+		}
+		text := make([]byte, fileBytes)
+		_, _ = f.ReadAt(text, 0) // A part is no mark.
+		f.Close()
+		if noted, ok := parse(text); ok && noted.ChangedBy.After(last.ChangedBy) {
+			last, found = noted, true
+		}
 	}
-	return m
+	return last, found
 }
 
-func (m memo) write(last time.Time) {
-	if os.Chtimes(m.path(), last, last) != nil {
-		_ = os.Remove(m.path()) // It would vouch for an older mark. It may be gone already.
+// keep opens this user's for writing. If that fails it returns nil, and each start is as after a reboot.
+func (m memo) keep() *os.File {
+	f, err := m.open(uint32(os.Geteuid()), os.O_WRONLY|os.O_CREATE)
+	if err == nil {
+		_ = f.Chmod(disk.Public) // Only another user needs that.
 	}
+	return f
 }
