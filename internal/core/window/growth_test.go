@@ -16,7 +16,7 @@ func TestAReportWithoutRoomStillCompletesACount(t *testing.T) {
 		w.passEpochs(6)
 		h := w.houses[w.net.Layout.At(0, 0)]
 		segment, _ := h.store.open(w.epoch())
-		h.store.reports, segment.shares[0] = half, half
+		h.store.reports, segment.shares[0] = partnersPool, 2*half
 		var grown []role.Growth
 		for _, holder := range order {
 			w.file(w.net.Report(item, holder, w.epoch()))
@@ -36,7 +36,7 @@ func TestOldReportsThatComeAfterARenewalCompleteACountOfItsEpoch(t *testing.T) {
 	h := w.houses[w.net.Layout.At(0, 0)]
 	w.file(w.net.Report(item, 0, 2).Renew(w.net.Version.Network, w.net.Key(0), w.wall))
 	h.Tick(w.now(h), w.heard, true)
-	kept, _ := h.take(w.now(h), w.net.Reports(item, 4, 2)[1:])
+	kept, _ := h.take(w.now(h), half, w.net.Reports(item, 4, 2)[1:])
 	if h.noteGrowth(w.now(h), item, 2); len(kept) != 3 || !slices.Contains(h.out.Grown, role.Growth{Item: item, Epoch: w.epoch()}) {
 		t.Errorf("after %d more reports, the prover is told of %v", len(kept), h.out.Grown)
 	}

@@ -151,7 +151,7 @@ func (k *Keeper) takeStored(now role.Moment) {
 				return
 			}
 			k.read[epoch], room = next, room-len(reports)
-			k.take(now, reports)
+			k.take(now, k.freshPool(now), reports)
 			for _, r := range reports {
 				k.noteGrowth(now, r.Item, epoch)
 			}
@@ -166,7 +166,7 @@ func (k *Keeper) FirstUntaken() (epoch uint64, found bool) { return k.lagsIn, k.
 
 // Keep takes a report of the peer's own, for its partners to fetch. It says whether the window has it.
 func (k *Keeper) Keep(now role.Moment, r evidence.Report) bool {
-	kept, _ := k.take(now, []evidence.Report{r})
+	kept, _ := k.take(now, half, []evidence.Report{r})
 	if len(kept) > 0 {
 		k.noteGrowth(now, r.Item, kept[0].epoch)
 	}
@@ -174,7 +174,7 @@ func (k *Keeper) Keep(now role.Moment, r evidence.Report) bool {
 }
 
 // take keeps those of some reports that are new, true and within their holders' rooms. It returns them, and how many it verified.
-func (k *Keeper) take(now role.Moment, reports []evidence.Report) (kept []*record, verified int) {
+func (k *Keeper) take(now role.Moment, pool int, reports []evidence.Report) (kept []*record, verified int) {
 	s, peers := k.store, k.holders
 	var news []evidence.Report
 	var records []*record
@@ -188,14 +188,14 @@ func (k *Keeper) take(now role.Moment, reports []evidence.Report) (kept []*recor
 			if sent.Renewed() { // A restart may have come before the look back.
 				k.noteLate(now, r)
 			}
-		case s.hasRoom(r, peers):
+		case s.hasRoom(r, peers, pool):
 			news, records = append(news, report), append(records, r)
 		default:
 			k.Refused++
 		}
 	}
 	for i, isTrue := range k.seat.Rules.Truths(news) {
-		if r := records[i]; (isTrue || k.provesOverdue(r)) && !s.has(r) && s.hasRoom(r, peers) {
+		if r := records[i]; (isTrue || k.provesOverdue(r)) && !s.has(r) && s.hasRoom(r, peers, pool) {
 			s.add(r)
 			k.noteLate(now, r)
 			kept = append(kept, r)

@@ -248,7 +248,7 @@ func (k *Keeper) takePage(now role.Moment, p *partner, in *wire.Reader) ([]wire.
 		reports = append(reports, some...)
 		k.advance(now, p, epoch, at, end)
 	}
-	kept, verified := k.take(now, slices.DeleteFunc(slices.Clone(reports), func(r evidence.Report) bool {
+	kept, verified := k.take(now, partnersPool, slices.DeleteFunc(slices.Clone(reports), func(r evidence.Report) bool {
 		keepers := k.keepersOf(r.Item)
 		return !slices.Contains(keepers[:], uint16(k.seat.Committee())) // It would only use up its holder's room.
 	}))

@@ -54,10 +54,11 @@ func (s *Store) forget(before uint64) {
 	if len(gone) > 0 {
 		s.changed = slices.DeleteFunc(s.changed, func(on *shelf) bool { return on.epoch <= gone[len(gone)-1].last })
 		s.segments = slices.Delete(s.segments, 0, len(gone))
+		s.setShare(s.share)
 	}
 }
 
-// makeRoom drops spare segments, the oldest first, until so many more reports fit in the common half.
+// makeRoom drops spare segments, the oldest first, until so many more reports fit in half of the memory.
 func (s *Store) makeRoom(reports int, firstCounting uint64) {
 	for s.reports+reports > half {
 		spare := s.spare(firstCounting)

@@ -48,6 +48,8 @@ type Store struct {
 	changed []*shelf
 	changes uint64
 	reports int
+	// pooled counts those that exceed a share, for each holder and segment.
+	share, pooled int
 }
 
 // A segment has the reports that are dated in a run of epochs.
@@ -56,7 +58,7 @@ type segment struct {
 	shelves     map[uint64]*shelf
 	items       map[uint64]holding // by a secret hash
 	reports     int
-	shares      map[roster.ID]int // how many of each holder's are inShare
+	shares      map[roster.ID]int // how many are each holder's
 }
 
 // A holding is a segment's records of one item, in the order of record.compare.
@@ -84,7 +86,6 @@ type record struct {
 	signer   uint64 // a secret hash of the key that it was verified with, or 0 if it has not been since the start
 	holder   roster.ID
 	evidence [evidence.Bytes]byte
-	inShare  bool // it came while the common half was full
 }
 
 var secret = maphash.MakeSeed()
@@ -92,7 +93,7 @@ var secret = maphash.MakeSeed()
 func keyOf(item evidence.Item) uint64 { return maphash.String(secret, string(item)) }
 
 func (s *Store) recordOf(r evidence.Report, signer uint64) *record {
-	return &record{r.Item, s.genesis.EpochAt(r.Date()), signer, r.Holder, [evidence.Bytes]byte(r.Evidence), false}
+	return &record{r.Item, s.genesis.EpochAt(r.Date()), signer, r.Holder, [evidence.Bytes]byte(r.Evidence)}
 }
 
 func (r *record) report() evidence.Report {
@@ -161,15 +162,6 @@ func (s *Store) has(r *record) bool {
 	return false
 }
 
-const half = roster.WindowBytes / roster.ReportBytes / 2
-
-// hasRoom gives half of the memory to whoever comes first. Liars can fill that, so the other half is shared out among holders and segments.
-func (s *Store) hasRoom(r *record, peers int) bool {
-	g, _ := s.find(r.epoch)
-	live := int((s.reach+keptEpochs)/s.span()) + 2
-	return s.reports < half || s.reports < 2*half && (g == nil || g.shares[r.holder] < half/peers/live)
-}
-
 // add takes a record that the store lacks, and returns its shelf.
 func (s *Store) add(r *record) *shelf {
 	g, on := s.open(r.epoch)
@@ -178,10 +170,7 @@ func (s *Store) add(r *record) *shelf {
 	g.items[keyOf(r.item)] = holding{slices.Insert(h.records, at, r), max(h.newest, r.epoch)}
 	digest := r.report().Digest()
 	on.entries = append(on.entries, entry{binary.BigEndian.Uint64(digest[:]), r})
-	if r.inShare = s.reports >= half; r.inShare {
-		g.shares[r.holder]++
-	}
-	g.reports, s.reports = g.reports+1, s.reports+1
+	s.charge(g, r.holder, 1)
 
 	if on.change > 0 {
 		at := len(s.changed) - len(s.changedSince(on.change-1))
@@ -204,9 +193,7 @@ func (s *Store) remove(r *record) {
 	for i, _ := slices.BinarySearchFunc(h.records, r, (*record).compare); i < len(h.records) && h.records[i].compare(r) == 0; i++ {
 		if had := h.records[i]; had.evidence == r.evidence {
 			had.item, h.records = "", slices.Delete(h.records, i, i+1)
-			if g.reports, s.reports = g.reports-1, s.reports-1; had.inShare {
-				g.shares[r.holder]--
-			}
+			s.charge(g, r.holder, -1)
 			break
 		}
 	}

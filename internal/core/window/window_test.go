@@ -206,7 +206,7 @@ func TestOnlyAFreshReportIsProved(t *testing.T) {
 func fill(s *Store, holder roster.ID, epoch uint64, peers int) (added int) {
 	for ; ; added++ {
 		r := &record{item: rulestest.Item(s.Len()) + item[1:], epoch: epoch, holder: holder}
-		if !s.hasRoom(r, peers) {
+		if !s.hasRoom(r, peers, partnersPool) {
 			return added
 		}
 		s.add(r)
@@ -271,7 +271,7 @@ func TestAWeekOfPlannedMailIsFetchedAboutOnce(t *testing.T) {
 		for i := range each {
 			reports = append(reports, w.net.Report(rulestest.Item(epoch*each+i), roster.ID(i%peers), uint64(1+epoch)))
 		}
-		w.houses[0].take(w.now(w.houses[0]), reports)
+		w.houses[0].take(w.now(w.houses[0]), half, reports)
 	}
 	w.passEpochs(2)
 	w.sent = 0
