@@ -202,6 +202,8 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | U3, L130 e | [A slow start dates mail too late](bugs/a-slow-start-dates-mail-too-late.md) |
 | Y20, Y21 | [Mail from a very long cut was tallied, but listed nothing](bugs/mail-from-a-very-long-cut-listed-nothing.md) |
 | U19, U45 | [One sound witness too few leaves peers stale](bugs/one-sound-witness-too-few.md) |
+| Y81 | [A wiped member got only part of a full window back](bugs/a-full-window-did-not-fit-twice.md) |
+| Y91, J82 | [Whole logs were taken for backups](bugs/whole-logs-were-taken-for-backups.md) |
 | Y69 | [A roster version hid a loss that nobody had yet seen](bugs/a-version-hides-a-loss-that-nobody-has-seen.md) |
 | K3, K40 | [A claim was confirmed before it had a date](bugs/a-claim-was-confirmed-without-a-date.md) |
 | Y40 | [Copies that met within the window are not listed if a cut outlasts the first](bugs/a-cut-outlasts-the-first-copies.md) |

@@ -9,8 +9,9 @@ And an update that comes during one sync waits for the next too, so for up to 4 
 
 **Fix.** Once a later rank has made a head, it and those after it wait as the second rank and those after it do. While syncs keep ending, an update may wait until another node could show it: 5.5 s, or less where epochs are under 14 s. A disk that hangs shows after 3 s, as before.
 
-**On real processes,** one run each: with the proposers paused no node was stale. **The slow disk is only narrowed,** to 11.2 s a minute, though its ambush passes. By reading, the file `mark` is synced every 10 s within a sync of the log, which then takes 4 s.
+**On real processes,** one run each: with the proposers paused no node was stale. The slow disk still gave 11.2 s a minute, though its ambush passed: the file `mark` was synced every 10 s within a sync of the log, which then took 4 s.
+Unless `trust_disk` is set, that is now done aside, and waited for only once it has taken 4 s. The node was then stale for 1.0 s.
 
 **Cost.** A node on a slow disk may show a count that is 2.5 s older. The first head after twelve ranks are lost, in each epoch, is as late as ever.
 
-**Tests.** `TestPeersStayCurrentWithoutTheFirstProposersOfHeads`, `TestAPeerWhoseSyncsTakeTwoSecondsStaysCurrent` (internal/lab/ambush).
+**Tests.** `TestPeersStayCurrentWithoutTheFirstProposersOfHeads`, `TestAPeerWhoseSyncsTakeTwoSecondsStaysCurrent` (internal/lab/ambush), and `mark.TestOnlyAnExactMarkWaitsForASlowSync`.
