@@ -100,6 +100,11 @@ func TestAMarkThatLagsItsMemoIsNoRestoreIfTheLogIsWhole(t *testing.T) {
 }
 
 func TestAFolderThatMovesToAnotherUserIsNoBackupUntilItHasRunThere(t *testing.T) {
+	t.Run("plain", func(t *testing.T) { moveToAnotherUser(t, "true") })
+	t.Run("in a sandbox", func(t *testing.T) { moveToAnotherUser(t, "chown 65534 tallyfold-node-*") })
+}
+
+func moveToAnotherUser(t *testing.T, also string) {
 	const first, second = 4242, 4243
 	root := t.TempDir()
 	t.Setenv(disk.MemoDirVariable, root)
@@ -115,7 +120,7 @@ func TestAFolderThatMovesToAnotherUserIsNoBackupUntilItHasRunThere(t *testing.T)
 		}
 		return errors.Join(err, k.Note(leaves, 6), k.Close(), syscall.Seteuid(0))
 	}
-	err := errors.Join(start(first, "old", mark.Unknown, log), run("cp -a old new && cp -a old backup && chown -R 4243 new backup"),
+	err := errors.Join(start(first, "old", mark.Unknown, log), run("cp -a old new && cp -a old backup && chown -R 4243 new backup && "+also),
 		start(second, "new", mark.Moved, lengths{5: 200}), start(second, "backup", mark.Restored, log))
 	if err != nil {
 		t.Fatal(err)

@@ -23,10 +23,16 @@ func (m memo) open(user uint32, flag int) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if info, err := f.Stat(); err != nil || info.Sys().(*syscall.Stat_t).Uid != user || info.Sys().(*syscall.Stat_t).Nlink != 1 {
+	if info, err := f.Stat(); err != nil || !isOnlyOf(info.Sys().(*syscall.Stat_t), user) {
 		return nil, errors.Join(os.ErrPermission, err, f.Close())
 	}
 	return f, nil
+}
+
+// isOnlyOf says whether a file has one name, and is a user's. In a service's sandbox, those of all other users but root seem nobody's.
+func isOnlyOf(file *syscall.Stat_t, user uint32) bool {
+	const nobody = 65534
+	return file.Nlink == 1 && (file.Uid == user || file.Uid == nobody && user != 0 && int(user) != os.Geteuid())
 }
 
 // recall returns the latest mark in the memos of a mark's writer, this user, root, and the owner of dir.
