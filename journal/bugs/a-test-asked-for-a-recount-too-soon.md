@@ -9,7 +9,8 @@ With cores to spare, 339 items of six or seven holders had their counts after 2.
 
 **Test.** `TestRosterChangesUnderLoad`. It still fails on nodes that never recount.
 
-**What is left.** A tally has no count if its committee does not answer in 2.5 s. With four copies on six cores, which were then full for seconds, that befell one tally of 5,700, and fails the test.
+**What is left.** A tally has no count if its committee does not answer in 2.5 s. With four copies on six cores, which were then full for seconds, that befell one tally of 5,700, and fails the test (U39).
+Under protocol 7 we could not repeat that: three runs with 24 peers and three with 40 passed, each alone on three cores. Nothing was changed for it. Members drop a question after those 2.5 s too.
 
 **Cost.** None.
 

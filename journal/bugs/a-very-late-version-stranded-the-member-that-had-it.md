@@ -14,4 +14,4 @@ In virtual time it was stale if the version was 12 to 17 epochs late. In two of 
 
 **Cost.** Only after a version that is twelve epochs late: all nodes were in doubt for under 2 s. If an item cannot be listed again, they are until it expires.
 
-**Test.** `TestAVeryLateVersionStrandsNoMemberThatHadIt` (internal/lab/ambush).
+**Test.** `TestAVeryLateVersionStrandsNoMemberThatHadIt` (internal/lab/ambush). The ported script passes, also with a wiped member and at 18 epochs.
