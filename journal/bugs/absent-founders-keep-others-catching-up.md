@@ -13,10 +13,12 @@
 **Fix.** A founder that has been connected since the network's first update has missed nothing. It has caught up once it is level with a majority of its committee that know of no loss. A later founder needs the same, and one of those to have caught up. That holds in its first run only, under the first version.
 
 **Cost.** A founder that is such a snapshot can be misled by one lying mate, if the other signers of a report are all away. A liar could already do as much by signing the receipt itself (P16).
-A backup from before the first run passes for a founder, if all that it meets were cut off from their start, and no update is left. A snapshot always did: that is just a founding (D46).
 
-**What is left** belongs to [J44](slow-reboots-leave-tallies-stale.md). Late founders whose folders are copies look just like restored ones, and still wait for half of their committee. So do any, if all the mates that came in time have restarted or been cut off before a majority was there.
+**Attacked (J91).** At first a founder whose folder was a copy counted too. A model that tested the fix had three of five save a report, and stop. It restored one from a backup made after `keygen`, and started the other two founders. They signed 0.
+So that part was undone. Such a peer now claims to have lost nothing only once it has caught up by the older rules. A snapshot of a whole disk still passes, as it always did: that is just a founding (D46).
+
+**What is left** belongs to [J44](slow-reboots-leave-tallies-stale.md). Founders whose folders are copies look just like restored ones, and still wait for half of their committee. So do any, if all the mates that came in time have restarted or been cut off before a majority was there.
 
 **On real processes,** 26 of 50 started, and 16 followed. Before the fix, 31 were not ready. After it, all were in eight runs of nine. In the other, six were not. That fits a committee with only half of its founders, but their seats were not recorded.
 
-**Tests,** in `internal/lab/ambush`: `TestFoundersThatNeverStartKeepNobodyCatchingUp`, `TestACommitteeOfLateFoundersCatchesUpThoughTwoNeverStart`, `TestEveryCommitteeWithAMajorityOfItsFoundersCatchesUp`, `TestFoundersWithCopiedFoldersCatchUpThoughTwoNeverStart` and `TestFoundersThatWereCutOffFromTheStartSignNoLowCount`.
+**Tests,** in `internal/lab/ambush`: `TestFoundersThatNeverStartKeepNobodyCatchingUp`, `TestACommitteeOfLateFoundersCatchesUpThoughTwoNeverStart`, `TestEveryCommitteeWithAMajorityOfItsFoundersCatchesUp`, `TestFoundersWithCopiedFoldersSignOnceAllHaveStarted`, `TestABackupFromBeforeTheFirstRunDoesNotFoundTheNetworkAgain` and `TestFoundersThatWereCutOffFromTheStartSignNoLowCount`.

@@ -82,6 +82,7 @@ func (p *Peer) memoryOf(t *term) member.Memory {
 		Forgetful:      forgetful,
 		ForgetfulEarly: forgetful && early,
 		Restored:       p.restoredLately(),
+		MayBeCopy:      !kept && !p.cfg.FirstStart && started(p.now.Time).After(p.cfg.Genesis.Start),
 		KnownIn:        min(t.openedIn, cmp.Or(m.noted[t.version()], t.openedIn)),
 	}
 }
@@ -130,10 +131,9 @@ func (p *Peer) judgeFounder(t *term) {
 		m.apartAt = p.now.Wall
 	}
 	m.settled = m.settled || t.member.Batches.Complete && (t.keeper == nil || t.keeper.CaughtUp())
-	copied := len(m.noted) == 0 && !m.late && !p.cfg.Wiped && m.restored.Epoch == 0 // A copy of its folder shows no first start.
 	switch m.founder = 0; {
 	case m.settled || p.inForce().version() > 1:
-	case (p.cfg.FirstStart || copied) && p.current && !m.apartAt.After(m.workedAt.Add(clock.Skew)):
+	case p.cfg.FirstStart && p.current && !m.apartAt.After(m.workedAt.Add(clock.Skew)):
 		m.founder = role.InTime
 	case p.cfg.FirstStart:
 		m.founder = role.Late

@@ -55,7 +55,7 @@ func (k *Keeper) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
 // judgeAbsence is for a keeper that has lost nothing itself, but has been away. What a majority saved meanwhile is filled in
 // by a mate that has caught up with its past, or by half of the committee that have theirs. It may be lost if a majority have not.
 func (k *Keeper) judgeAbsence(mates []*partner) (filled, lost bool) {
-	if k.caughtUp || k.store.lostIn != 0 || k.roundIn < k.seat.Rules.Roster.FromEpoch {
+	if k.caughtUp || k.store.lostIn != 0 || k.store.seemsNew || k.roundIn < k.seat.Rules.Roster.FromEpoch {
 		return true, false
 	}
 	level := lo.Filter(mates, func(p *partner, _ int) bool { return k.isLevel(p) })

@@ -31,8 +31,8 @@ const (
 )
 
 const (
-	// These stand before lostIn, pastFrom and eldersOf, which either note has in the way of levelIn.
-	noVersion, pastFromKey, eldersOfKey = 0, math.MaxInt64, math.MaxInt64 - 1
+	// These stand before lostIn, pastFrom, eldersOf and seemsNew, which either note has in the way of levelIn.
+	noVersion, pastFromKey, eldersOfKey, seemsNewKey = 0, math.MaxInt64, math.MaxInt64 - 1, math.MaxInt64 - 2
 	// blank is the lostIn of a peer that has lost its reports, or never had any, until it has caught up.
 	blank = math.MaxInt64
 )
@@ -54,6 +54,8 @@ type journal struct {
 	outdated bool
 	// lostIn is the last epoch whose reports the peer may have lost, if it has since met only keepers that had lost them too. Otherwise it is 0.
 	lostIn uint64
+	// seemsNew says that the peer has the past only if its network is as new as it seems. It tells nobody of that until it is whole.
+	seemsNew bool
 	// pastFrom is the version whose keepers gave the peer the past, if it had lost that. It still lacks what it kept under earlier ones.
 	pastFrom uint64
 	// eldersOf is the last version whose unheard elders are among the losses.
@@ -91,7 +93,8 @@ func (s *Store) Replay(m wire.Message) {
 			s.lostIn = blank
 		}
 		s.pastFrom, s.eldersOf = s.levelIn[pastFromKey], s.levelIn[eldersOfKey]
-		s.levelIn = lo.OmitByKeys(s.levelIn, []uint64{noVersion, pastFromKey, eldersOfKey})
+		s.seemsNew = s.levelIn[seemsNewKey] != 0
+		s.levelIn = lo.OmitByKeys(s.levelIn, []uint64{noVersion, pastFromKey, eldersOfKey, seemsNewKey})
 	}
 	reports, _ := evidence.Unpack(in.Rest()) // The log has checked that these are the bytes that it was given.
 	if form == ownForm {
@@ -134,7 +137,10 @@ func (s *Store) Doubt() {
 func (s *Store) MarkWhole() { s.improve(true, 0) }
 
 // MarkNew is for a peer whose log was empty because its network is new.
-func (s *Store) MarkNew() { s.improve(s.whole, 0) }
+func (s *Store) MarkNew() {
+	s.seemsNew = !s.whole && (s.seemsNew || s.lostIn != 0)
+	s.improve(s.whole, 0)
+}
 
 // inherit is for a peer that has been given the past under a version, by keepers that know of some losses.
 func (s *Store) inherit(version uint64, known losses) {
@@ -145,7 +151,7 @@ func (s *Store) inherit(version uint64, known losses) {
 
 func (s *Store) improve(whole bool, lostIn uint64) {
 	if whole != s.whole || lostIn != s.lostIn {
-		s.whole, s.lostIn = whole, lostIn
+		s.whole, s.lostIn, s.seemsNew = whole, lostIn, s.seemsNew && !whole
 		s.noteOnceSafe()
 	}
 }
@@ -166,6 +172,9 @@ func (s *Store) note(file uint64) {
 	numbers := append(s.levels(), noVersion, s.lostIn)
 	if s.pastFrom > 1 || s.eldersOf > 0 {
 		numbers = append(numbers, pastFromKey, s.pastFrom, eldersOfKey, s.eldersOf)
+	}
+	if s.seemsNew {
+		numbers = append(numbers, seemsNewKey, 1)
 	}
 	if s.write(form, file, nil, numbers...) {
 		s.notedIn, s.outdated = file, false

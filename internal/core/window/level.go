@@ -212,7 +212,7 @@ func (k *Keeper) word() (word byte) {
 	if k.store.whole {
 		word |= isWhole
 	}
-	if k.hasPast(k.store.oldest) {
+	if k.hasPast(k.store.oldest) && !k.store.seemsNew {
 		word |= hasPast
 	}
 	if k.store.FirstStart {
