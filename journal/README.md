@@ -284,6 +284,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | J63 | [A late version voids certificates of heads and clearings](bugs/a-late-version-voids-heads-and-clearings.md) |
 | | [An announcement that was never served kept a node stale](bugs/an-unserved-announcement-kept-a-node-stale.md) |
 | F78 | [The milter deleted waiting mail before the node had synced it](bugs/the-milter-deleted-mail-before-the-node-had-synced-it.md) |
+| Y93 | [The lease left no time for two rounds of probes](bugs/the-lease-left-no-time-for-two-rounds.md) |
 | Y82 | [A reboot hid a slow campaign that had just been completed](bugs/a-reboot-hid-a-completed-slow-campaign.md) |
 | Y80 | [A lapsed entry ended a new one's lease](bugs/a-lapsed-entry-ended-a-new-ones-lease.md) |
 | Y61 | [A restart put held listings in the memory](bugs/a-restart-put-held-listings-in-the-memory.md) |
