@@ -218,9 +218,9 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | F87 | [A kept message's copy was dated late](bugs/a-kept-copy-was-dated-late.md) |
 | F88 | [A wrong token lost the milter's mail](bugs/a-wrong-token-emptied-the-milters-folder.md) |
 | F49 | [A fingerprint clears no Pyzor digest](bugs/a-fingerprint-clears-no-digest.md) |
-| J84 | [A member that had been away vouched for those that lost their disks](bugs/an-absent-member-vouched-for-lost-disks.md) |
+| J84, J90, J92, J93 | [A member that had been away vouched for those that lost their disks](bugs/an-absent-member-vouched-for-lost-disks.md) |
 | Y90 | [Members that had lost their disks listed items again](bugs/lost-disks-listed-items-again.md) |
-| Y41 | [A further stamped copy does not list an item again](bugs/a-further-copy-lists-nothing.md) |
+| Y41, Y100, Y101 | [A further stamped copy does not list an item again](bugs/a-further-copy-lists-nothing.md) |
 | H16 | [A new roster version hid the loss of reports](bugs/a-new-version-hid-a-loss.md) |
 | F57 | [Exim's cutthrough passes a forged header](bugs/exims-cutthrough-passes-a-forged-header.md) |
 | U7, U14, U15, U16, U32 | [Floods that were known only by reading, or from early protocols](bugs/floods-that-were-only-read.md) |

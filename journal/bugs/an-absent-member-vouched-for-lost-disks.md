@@ -1,6 +1,6 @@
 # A member that had been away vouched for those that lost their disks (J84)
 
-**Fixed.**
+**Fixed,** at a cost that is a known issue (J93).
 
 **Found by** a model that tested the operator's tools on real processes, and had not written them.
 
@@ -15,4 +15,10 @@ Nobody takes the past from one that has yet to catch up. On real processes the t
 
 **Cost.** If most of a committee lose their disks at once, and the rest were down or heard too few neighbours meanwhile, tallies are stale for a window unless the twin has the reports. That is so even if the rest had missed nothing, since they cannot know that. Listings go on.
 
-**Test.** `TestAKeeperThatWasAwayVouchesForNothingThatItMissed` (internal/core/window).
+**Founders (J90, J92).** A model that attacked the fix, and had not written it, found that it did not hold for a founder in its first run, whether cut off, paused or late. That one marked its store as new in every tick, which undid the finding. It no longer does once it has found a loss.
+Our runs had missed it, since they restarted every member first. Both of that model's scripts now pass. A member from a backup made before its first run still gives the others a past: see H16.
+
+**Moves (J93).** The same model showed the cost in plain use. Three of five are moved at once, and tallies stay stale for a week, where the release before answered in seconds.
+The two that stay see most of their committee go, and come back as copies. A cut followed by a restore looks the same, and there a count would be wrong. Links that were closed show nothing either, since a cut in one direction closes them too. So the fix stays.
+
+**Tests.** `TestAFounderVouchesForNothingThatItMissed`, and `TestTalliesOutlastAMoveOfMostOfACommittee`, which is expected to fail (internal/lab/ambush). `TestAKeeperThatWasAwayVouchesForNothingThatItMissed` (internal/core/window).

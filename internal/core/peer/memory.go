@@ -144,7 +144,7 @@ func (p *Peer) judgeFounder(t *term) {
 func (p *Peer) noteFounding(r *roster.Roster) {
 	p.memory.founding = p.memory.founding && !p.current
 	switch {
-	case !p.current || p.memory.late || p.cfg.Wiped || p.memory.restored.Epoch != 0:
+	case !p.current || p.memory.late || p.cfg.Wiped || p.memory.restored.Epoch != 0 || p.window.FoundLoss:
 	case p.cfg.FirstStart && r.Records == [32]byte{} && int(r.NextID) == r.Len(): // It has only been reseeded.
 		p.window.MarkWhole()
 	case r.Version == 1:

@@ -4,6 +4,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/window"
 	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // reach returns the longest window of the versions that the peer serves, or soon will.
@@ -41,6 +42,12 @@ func (p *Peer) tickKeeper(t *term) {
 		}
 		return
 	}
-	t.keeper.Refresh(p.now, t.reporter, p.feed.List)
+	t.keeper.Refresh(p.now, t.reporter, p.feed.List, func(renewal evidence.Report) bool {
+		if renewal.Holder == p.self {
+			return t.reporter.TakeOwn(renewal)
+		}
+		p.sendCopies(t, renewal, t.rules.Layout.Paths()) // No receipt can reach a former id.
+		return true
+	})
 	p.perform(t, t.keeper.Tick(p.now, p.heard, len(p.terms) == 1))
 }

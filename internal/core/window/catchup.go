@@ -42,7 +42,7 @@ func (k *Keeper) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
 		if expired {
 			lostIn = 0
 		} else if lost {
-			lostIn = now.Epoch
+			lostIn, k.store.FoundLoss = now.Epoch, true
 		}
 		k.store.improve(true, lostIn)
 		k.store.markLevel(v.Roster.Version, k.levelIn)

@@ -19,7 +19,6 @@ const mostOwn = half / 4
 type Holder interface {
 	Held(epoch uint64) int
 	Own(epoch uint64, i int) (evidence.Report, bool)
-	TakeOwn(evidence.Report) bool
 }
 
 // refresher is how far Refresh has read in the epoch readIn: of the one before it, and of itself.
@@ -28,8 +27,8 @@ type refresher struct {
 	readOwn [rules.Hold]int
 }
 
-// Refresh looks at each of a holder's stamps once in each epoch in which it is fresh.
-func (k *Keeper) Refresh(now role.Moment, h Holder, list role.List) {
+// Refresh looks at each of a holder's stamps once in each epoch in which it is fresh. It goes on later if send fails.
+func (k *Keeper) Refresh(now role.Moment, h Holder, list role.List, send func(renewal evidence.Report) bool) {
 	v, room := k.seat.Rules, now.Budget(params.TickReports)/4
 	if now.ClockIsWrong || !k.inForce(now) || len(v.Policy().Sources) < 2 || rules.SourcesNeeded(v.Genesis, v.Roster) < 2 {
 		return
@@ -44,11 +43,11 @@ func (k *Keeper) Refresh(now role.Moment, h Holder, list role.List) {
 			if !intact || stamp.Item.Scheme() != evidence.Stamp {
 				continue
 			}
-			if k.store.keepOwn(stamp.Original()); stamp.Renewed() || list.Covered(stamp.Item, now.Epoch) > 0 {
+			if k.store.keepOwn(stamp.Original()); list.Covered(stamp.Item, now.Epoch) > 0 {
 				continue
 			}
 			for _, old := range k.ofOtherSources(now, stamp) {
-				if room -= 2; !h.TakeOwn(old.Renew(v.Network, k.seat.Key, now.Wall)) {
+				if room -= 2; !send(old.Renew(v.Network, k.seat.Key, now.Wall)) {
 					return
 				}
 			}
@@ -67,13 +66,20 @@ func (s *Store) keepOwn(stamp evidence.Report) {
 // ofOtherSources returns old stamps of the peer's own that give a fresh one as many sources as a listing takes. The other holders then lack one of those.
 // Its committee's reports have them too, if it keeps the item. Those come back after a lost disk.
 func (k *Keeper) ofOtherSources(now role.Moment, fresh evidence.Report) []evidence.Report {
-	v, stamps := k.seat.Rules, []evidence.Report{fresh}
+	v, stamps := k.seat.Rules, []evidence.Report{fresh.Original()}
+	last := rules.Before(now.Epoch, rules.Hold)
+	if dated := v.EpochOf(fresh.Original()); fresh.Renewed() { // Only the last copy calls for others, or renewals would feed on each other.
+		if _, newest := k.store.own.survey(fresh.Item, dated); newest != dated {
+			return nil
+		}
+		last = dated - 1
+	}
 	adds := func(r *record) bool {
 		had := slices.ContainsFunc(stamps, func(s evidence.Report) bool { return s.Source() == r.report().Source() })
-		return r.holder == k.seat.Self && !had
+		return v.Roster.LatestID(r.holder) == k.seat.Self && !had
 	}
 	for _, s := range []*Store{k.store.own, k.store} {
-		for _, r := range s.latest(fresh.Item, rules.Before(now.Epoch+rules.Hold-1, v.Reach()), rules.Before(now.Epoch, rules.Hold), adds) {
+		for _, r := range s.latest(fresh.Item, rules.Before(now.Epoch+rules.Hold-1, v.Reach()), last, adds) {
 			if len(stamps) < v.LeastSources(fresh.Item, now.Epoch) && v.CheckEvidence(r.report()) == nil {
 				stamps = append(stamps, r.report())
 			}

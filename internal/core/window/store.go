@@ -34,6 +34,8 @@ type Store struct {
 	FirstStart bool
 	// StartedBlank says that its log was empty or old at this start.
 	StartedBlank bool
+	// FoundLoss says that, since then, it has come back to a committee of which most had lost their reports.
+	FoundLoss bool
 	// run names the order of the shelves' entries, which is another after each start or shedding.
 	run uint64
 	// reach is the window in epochs, and oldest the first epoch whose count can be asked for.

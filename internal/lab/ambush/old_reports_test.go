@@ -151,3 +151,49 @@ func TestAFormerIdsStampCountsThoughItsRenewalIsLost(t *testing.T) {
 		})
 	}
 }
+
+// As TestAFurtherCopyThroughAnotherSourceListsALapsedItem, but the relay has a new id, or its copy is late.
+func TestAFurtherCopyListsALapsedItemAfterItsRelayWasAway(t *testing.T) {
+	const relay, asker = 6, 4
+	for name, play := range map[string]func(*world, evidence.Item){
+		"dropped": func(w *world, item evidence.Item) {
+			w.kill(relay)
+			dropped := w.Next(10, func(d *roster.Draft) { _ = d.Leave(relay) })
+			rulestest.Must(0, w.peers[asker].AddRoster(dropped.Roster))
+			rulestest.Must(0, w.peers[asker].AddRoster(dropped.Next(13, func(d *roster.Draft) {
+				d.Join(w.Key(relay).Public(), w.Version.Network.VoteKey(w.Key(relay)), "back.invalid:7400")
+			}).Roster))
+			w.runIntoEpoch(13)
+			back := w.add(w.Key(relay), slices.Clone(w.peers[asker].rosters)...)
+			w.peers[back].log = w.peers[relay].log
+			w.restart(back)
+			w.runIntoEpoch(15)
+			w.stampFor(0, item, back)
+		},
+		"down": func(w *world, item evidence.Item) {
+			w.setApart(relay)
+			w.stampFor(0, item, relay)
+			w.peers[relay].log.Sync()
+			w.kill(relay)
+			w.runIntoEpoch(13)
+			w.restart(relay)
+			w.setApart()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := distrustful(t, 7, withAnHour)
+			item := w.item(evidence.Stamp)
+			w.stampFor(0, item, 1, 2, 3)
+			w.stampFor(1, item, relay)
+			w.wantListed(item, asker, 4)
+			w.runIntoEpoch(8)
+			if play(w, item); w.certified(item, asker) {
+				t.Fatal("it is listed before the copy has been sent")
+			}
+			w.await("the second listing", 20*time.Second, func() bool { return w.certified(item, asker) })
+			if w.run(7 * w.Genesis.Epoch); w.certified(item, asker) {
+				t.Error("the second listing does not lapse")
+			}
+		})
+	}
+}

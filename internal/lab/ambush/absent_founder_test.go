@@ -1,0 +1,59 @@
+package ambush
+
+import (
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// Four of five save a report, and lose their disks. The fifth is in its first run, and was cut off or had yet to start.
+func TestAFounderVouchesForNothingThatItMissed(t *testing.T) {
+	const founder = 4
+	for name, late := range map[string]bool{"cut off": false, "late": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, rest := emptyTown(t, 5, 10*time.Second, withAnHour), span(0, founder)
+			if w.restart(rest...); !late {
+				w.restart(founder)
+			}
+			w.run(w.Genesis.Epoch)
+			w.setApart(founder)
+			item := w.item(evidence.Stamp)
+			w.save(item, 0, 1)
+			w.run(6 * w.Genesis.Epoch)
+			for _, id := range rest {
+				w.peers[id].markShowsWipe = true
+			}
+			if w.wipe(rest...); late {
+				w.restart(founder)
+			}
+			w.setApart()
+			w.run(8 * w.Genesis.Epoch)
+			if got := w.tally(0, item, w.epoch()); len(got.Tallies) > 0 {
+				t.Errorf("the reports are lost, and yet members sign: %+v", got)
+			}
+		})
+	}
+}
+
+// Three of five are moved with all that they had. To the other two that is a cut, after which most come back from backups.
+func TestTalliesOutlastAMoveOfMostOfACommittee(t *testing.T) {
+	if knownbug.Open(t, "J93", `nothing is lost, and the tally is stale`) {
+		return
+	}
+	w, moved := newTown(t, 5, 10*time.Second, withAnHour), span(0, 3)
+	item := w.item(evidence.Stamp)
+	w.save(item, 0, 1)
+	w.run(3 * w.Genesis.Epoch)
+	w.kill(moved...)
+	w.run(15 * time.Second)
+	for _, id := range moved {
+		w.peers[id].restored = true
+	}
+	w.restart(moved...)
+	if w.run(8 * w.Genesis.Epoch); !w.tally(4, item, w.epoch()).Majority {
+		t.Error("nothing is lost, and the tally is stale")
+	}
+}
