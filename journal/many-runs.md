@@ -14,6 +14,8 @@ We guessed twice, and were wrong twice:
 The run with logging, at `059d26b`, broke nothing, and nor did `hostile` with claims at 1,000. So **we did not establish the cause.** What fits is a relay with no honest path to one home, whose reports got there only through fallbacks until
 its room there ran out. [Detours](detours.md) came between the two commits, and would mend that. So did [the queue for junk](junk-waits-apart.md).
 
+Under protocol 7 we tried that trace in the simulator (U31), and again with `--rate 3`. We stopped each after over half an hour, at 53 and 22 GB, with no verdict. The real run needs about 64 cores.
+
 ## 5,000 processes
 
 We gave it 84 machines, reckoning on 60% of their CPU. They were 89% busy: honest nodes took 316 of 672 cores, liars 85, and the tunnels and all else 193. Time to flag was 45 s at the median.
