@@ -22,6 +22,8 @@ const (
 	leastGarbageBytes = 12 << 20
 	// A flooded node makes that in under a second. So it may have what gathers in collectEvery, while its heap stays within roomyBytes.
 	collectEvery = 4 * time.Second
+	// windowGarbageBytes may gather beside a counting window, or a node would slow down as a burst fills that.
+	windowGarbageBytes = 192 << 20
 	// hugeBytes is about the heap of a node among 1,000.
 	hugeBytes = 24 << 20
 
@@ -32,10 +34,15 @@ const (
 	lookEvery = time.Second
 )
 
-var roomyBytes atomic.Uint64
+var (
+	roomyBytes atomic.Uint64
+	// keepsWindow says that the heap can be millions of small records. Each costs a collection far more than its one pointer shows.
+	keepsWindow atomic.Bool
+)
 
 // FitNetwork sets roomyBytes. A node among very many needs all of its memory for its roster and its list.
-func FitNetwork(peers int) {
+func FitNetwork(peers int, window bool) {
+	keepsWindow.Store(window)
 	if roomyBytes.Store(0); peers <= 10_000 {
 		roomyBytes.Store(80 << 20)
 	}
@@ -65,14 +72,23 @@ type collection struct {
 
 // paceCollector runs again after each collection.
 func paceCollector(last collection) {
+	c := nextCollection(last)
+	if c.percent != last.percent {
+		debug.SetGCPercent(c.percent)
+	}
+	runtime.AddCleanup(new(*int), paceCollector, c)
+}
+
+func nextCollection(last collection) collection {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	metrics.Read(heap)
 	c := collection{at: time.Now(), allocatedBytes: heap[2].Value.Uint64()}
 	gathering := float64(c.allocatedBytes-last.allocatedBytes) * collectEvery.Seconds() / max(c.at.Sub(last.at), time.Millisecond).Seconds()
-	if c.percent = garbagePercent(heap[0].Value.Uint64(), heap[1].Value.Uint64(), uint64(gathering), roomyBytes.Load()); c.percent != last.percent {
-		debug.SetGCPercent(c.percent)
+	c.percent = garbagePercent(heap[0].Value.Uint64(), heap[1].Value.Uint64(), uint64(gathering), roomyBytes.Load())
+	if keepsWindow.Load() {
+		c.percent = max(c.percent, windowPercent(heap[0].Value.Uint64()))
 	}
-	runtime.AddCleanup(new(*int), paceCollector, c)
+	return c
 }
 
 // garbagePercent allows garbage by what a collection costs, which is the bytes that have pointers. A roster or an index has none.
@@ -80,6 +96,11 @@ func garbagePercent(liveBytes, scannedBytes, gatheringBytes, roomyBytes uint64) 
 	const least, most, step = 10, 300, 10
 	garbage := max(leastGarbageBytes, min(liveBytes, scannedBytes)/2, min(gatheringBytes, 2*scannedBytes, roomyBytes-min(liveBytes, roomyBytes)))
 	return int(min(max(least, 100*garbage/max(1, liveBytes)/step*step), most))
+}
+
+// windowPercent is Go's default, for up to windowGarbageBytes.
+func windowPercent(liveBytes uint64) int {
+	return int(100 * min(liveBytes, windowGarbageBytes) / max(1, liveBytes))
 }
 
 func fitThreads() {
