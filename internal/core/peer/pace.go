@@ -70,8 +70,10 @@ func (p *Peer) keepPace() {
 		Carried: float64(own) / copies, Loud: float64(loud*max(sizes.Paths, t.rules.Layout.Paths())) / copies,
 		Planned: float64(sizes.PlannedMail) * t.rules.Rate(),
 	}
-	if signs.Starved { // Liars can make the list old, but cannot make ticks late on a machine with room.
-		signs.Strain = max(signs.Strain, over(p.feed.Standing.ListAge(p.now.Time), params.LateList))
+	// Liars can make the list old, but cannot make ticks late on a machine with room.
+	// Once it is too old, its age says no more: jurors vote for no pulse until their mail has gone.
+	if age := p.feed.Standing.ListAge(p.now.Time); signs.Starved && age < params.Fresh {
+		signs.Strain = max(signs.Strain, over(age, params.LateList))
 	}
 	if t.seated() {
 		p.addRolesSigns(t, &signs)
