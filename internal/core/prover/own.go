@@ -40,8 +40,10 @@ func (p *Prover) fadeOwn(passed time.Duration) {
 func (p *Prover) Outruns(now role.Moment) bool {
 	share := min(1, rules.Keepers/float64(p.seat.Rules.Layout.Committees()))
 	planned := share * float64(p.seat.Sizes().PlannedListings) * params.OwnBacklog(p.seat.EpochLength()).Seconds()
-	if float64(len(p.own)) <= params.Overlap+planned+p.ownListed {
-		return false
-	}
+	return float64(len(p.own)) > params.Overlap+planned+p.ownListed && p.IsLoud(now)
+}
+
+// IsLoud says whether the peer itself is no ordinary holder.
+func (p *Prover) IsLoud(now role.Moment) bool {
 	return !p.ration.Ordinary(now.Mono, p.ration.Price(now.Mono, []roster.ID{p.seat.Self}))
 }

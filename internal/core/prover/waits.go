@@ -78,17 +78,26 @@ func (p *Prover) isOrdinary(now role.Moment, payers []roster.ID) bool {
 
 // endWaits leaves in front the longest that is not over.
 func (p *Prover) endWaits(now role.Moment) {
-	for len(p.waits) > 0 {
-		first := p.waits[0]
-		if w := first.watch; w.wait == first {
-			if p.watches[w.item] == w && !p.isMet(first.least) && p.list.Sure(first.least.CountedIn) {
+	for room := max(1, now.Budget(params.TickReports)); len(p.waits) > 0 && room > 0; {
+		first, met := p.waits[0], false
+		w := first.watch
+		if w.wait == first && p.watches[w.item] == w {
+			if met = p.isMet(first.least); !met && p.list.Sure(first.least.CountedIn) {
 				if w.wasLoud = w.wasLoud || !p.isOrdinary(now, first.payers); !w.wasLoud {
 					return
 				}
 			}
+		}
+		if p.waits[0], p.waits = nil, p.waits[1:]; w.wait == first {
 			w.wait = nil
 		}
-		p.waits[0], p.waits = nil, p.waits[1:]
+		// A higher count may be about as late, and the item's next review would come after the deadline.
+		if met && now.Mono-first.since >= params.Overdue(p.seat.EpochLength())-params.Lag {
+			if next, news := p.sketch(now, w); news {
+				p.noteWait(now, w, next, p.pricedBy(next))
+			}
+			room -= p.seat.Sizes().Need
+		}
 	}
 }
 
