@@ -1,6 +1,7 @@
 package peer
 
-// With no window, a report that comes very late finds the others of its epoch gone. Full machines make reports that late, so they keep theirs for longer.
+// With no window, a report that comes very late finds the others of its epoch gone. Full machines and cuts make reports that late,
+// so members that see either keep theirs for longer.
 
 import (
 	"tallyfold.org/tallyfold/internal/core/params"
@@ -18,7 +19,7 @@ func (p *Peer) linger(oldest uint64) uint64 {
 
 // noteLateness is called at least once a second.
 func (p *Peer) noteLateness() {
-	if p.now.Pressed || p.late.Len() > 0 {
+	if p.now.Pressed || p.late.Len() > 0 || p.survey.Heard < len(p.neighbours()) {
 		p.calendar.lingersUntil = p.now.Mono + p.cfg.Genesis.Epoch
 	}
 }

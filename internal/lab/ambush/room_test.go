@@ -130,16 +130,21 @@ func TestFullMachinesKeepReportsForThoseThatComeVeryLate(t *testing.T) {
 	w.await("the listing", 6*w.Genesis.Epoch, func() bool { return w.flagged(item, 6) })
 }
 
-// The same on calm machines, whose members cannot know that a relay is late.
-func TestAReportThatIsEightEpochsLateMeetsThoseThatWereInTime(t *testing.T) {
-	if knownbug.Open(t, "U3", `for the listing`) {
-		return
+// The same on calm machines, whose members only miss a neighbour.
+func TestAReportThatIsEightEpochsLateMeetsThoseThatWereInTime(t *testing.T) { cutLastHolderOff(t, 8) }
+
+func TestAReportThatIsThirtyEpochsLateMeetsThoseThatWereInTime(t *testing.T) {
+	if !knownbug.Open(t, "U3", `for the listing`) {
+		cutLastHolderOff(t, 30)
 	}
+}
+
+func cutLastHolderOff(t *testing.T, epochs time.Duration) {
 	w := newTown(t, 7, 10*time.Second)
 	item := w.item(evidence.Stamp)
 	w.setApart(0)
 	w.deliver(item, 0, 1, 2, 3)
-	w.run(8 * w.Genesis.Epoch)
+	w.run(epochs * w.Genesis.Epoch)
 	w.setApart()
 	w.await("the listing", 6*w.Genesis.Epoch, func() bool { return w.flagged(item, 6) })
 }
