@@ -22,9 +22,6 @@ func (*Follower) ObserveLate(clock.Time, evidence.Item, []byte, time.Duration) (
 	return 0, nil
 }
 
-// TickGoesFirst is false: it takes no mail.
-func (*Follower) TickGoesFirst(int) bool { return false }
-
 // HasRoom is always so, since nothing is kept.
 func (*Follower) HasRoom(clock.Time, []evidence.Item) bool { return true }
 

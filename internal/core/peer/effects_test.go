@@ -89,29 +89,3 @@ func TestACrowdedPeerDozesAndSyncsItsMailWithinTheGap(t *testing.T) {
 		t.Errorf("it synced %d times in two gaps", syncs)
 	}
 }
-
-// No neighbour answers, so the peer is soon stale.
-func TestOnlyAStarvedPeersTickGoesBeforeMoreMail(t *testing.T) {
-	for _, late := range []time.Duration{0, 2 * params.Tick} {
-		c := newCluster(seven)
-		check(t, c.until(c.nodes, c.fresh))
-		n := c.nodes[0]
-		for tick := range 100 {
-			effects := n.Tick(c.now(n))
-			c.perform(n, effects)
-			for i := range peer.MailPerTurn {
-				if n.TickGoesFirst(1) {
-					t.Fatalf("%v late, it takes only %d reports between two ticks", late, i)
-				}
-				check(t, c.observe(n, rulestest.Item(tick*peer.MailPerTurn+i)))
-			}
-			if first := n.TickGoesFirst(1); first != (late > 0 && !c.fresh(n)) {
-				t.Fatalf("%v late, tick %d goes first: %v", late, tick, first)
-			}
-			c.wall = c.wall.Add(params.Tick + effects.Rest + late)
-		}
-		if c.fresh(n) {
-			t.Error("setting up: it is not stale")
-		}
-	}
-}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/rules"
 )
 
 func (p *Peer) unsent() (reports int) {
@@ -25,6 +26,8 @@ func (p *Peer) roomFor(keys []uint64, all, waiting int) int {
 		return 0
 	case !p.now.Connected: // It owes no deadline, and takes all that it can keep.
 		return all
+	case p.cannotWait(ahead + max(all, r.line.Len())):
+		return all
 	case p.owesFirst(false), p.holdsUp(false):
 		return 0
 	case p.catchesUp(ahead + max(all, r.line.Len())):
@@ -39,6 +42,19 @@ func (p *Peer) roomFor(keys []uint64, all, waiting int) int {
 		return all
 	}
 	return min(all, within(params.RelayTurn))
+}
+
+// cannotWait says whether so many reports are only what a restart or a dip has left with the relay, in a network with no window.
+// Other holders have taken their copies, with which a later one would never count.
+func (p *Peer) cannotWait(reports int) bool {
+	t, epoch := p.ownTerm(), p.cfg.Genesis.Epoch
+	if !t.seated() || t.keeper != nil || t.prover.IsLoud(p.now) {
+		return false
+	}
+	if p.cfg.Genesis.EpochAt(started(p.now.Time)) > 1 && p.now.Mono < rules.Hold*epoch {
+		return reports <= params.MailBurst
+	}
+	return p.now.Crowded && !p.fromOutage && p.now.Mono < p.refusals.since+rules.Hold*epoch && float64(reports) <= p.capacity()*(epoch/2).Seconds()
 }
 
 // catchesUp says whether the peer has only just had a dip of its own pace, and can still send so many reports while the other holders' copies count with them.

@@ -10,7 +10,8 @@ import (
 // serve shares the tick's budget among the queues. But if that has been cut to under half, or the peer must catch up,
 // the list has budgets of its own first, and the rest waits until it is whole.
 func (p *Peer) serve() {
-	now, updates, slow := p.now.Mono, p.inbox.Waiting(wire.Update), p.now.Slowdown > 2
+	now, updates := p.now.Mono, p.inbox.Waiting(wire.Update)
+	slow := p.now.Slowdown > 2 || p.now.Crowded && p.feed.Standing.Epoch == 0 // It confirms no mail until it has one.
 	catchingUp := updates > params.FetchWindow && (p.stale() || p.fallsBehind())
 	behind := false
 	if slow || catchingUp {

@@ -131,7 +131,7 @@ func (n *node) Deliver(mail []history.Item) (client.Results, error) {
 	defer func() { c.mailWaiting -= left }()
 	for from := 0; from < len(mail); from += peer.MailPerTurn {
 		turn := sightings[from:min(from+peer.MailPerTurn, len(mail))]
-		if err := c.await(func() bool { return !c.machine.TickGoesFirst(c.mailWaiting) }); err != nil {
+		if err := c.await(func() bool { return true }); err != nil { // It may be paused.
 			return client.Results{}, err
 		}
 		left, c.mailWaiting = left-len(turn), c.mailWaiting-len(turn)

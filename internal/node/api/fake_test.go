@@ -148,8 +148,6 @@ func (m machine) Observe(_ clock.Time, item evidence.Item, proof []byte) (uint64
 	return 7, m.f.observeErr
 }
 
-func (m machine) TickGoesFirst(int) bool { return false }
-
 func (machine) Screen(clock.Time, []evidence.Item, int) error { return nil }
 
 func (m machine) HasRoom(clock.Time, []evidence.Item) bool { return true }

@@ -53,8 +53,6 @@ func (w *wrongClock) Observe(clock.Time, evidence.Item, []byte) (uint64, error) 
 
 func (*wrongClock) Screen(clock.Time, []evidence.Item, int) error { return nil }
 
-func (*wrongClock) TickGoesFirst(int) bool { return false }
-
 type wrongClockNode struct {
 	*fake
 	machine *wrongClock
@@ -128,33 +126,6 @@ func TestAStampIsNotSavedByOneOfASourceThatRetires(t *testing.T) {
 		if got := (&server{genesis: n.Genesis}).stateOf(m, stamp); got != want {
 			t.Errorf("its report for the next epoch is %q, and it is %s", second, got)
 		}
-	}
-}
-
-// starved is a peer whose ticks go first until some time.
-type starved struct {
-	*fake
-	machine starvedMachine
-}
-
-type starvedMachine struct {
-	*wrongClock
-	until time.Time
-}
-
-func (m starvedMachine) TickGoesFirst(int) bool { return time.Now().Before(m.until) }
-
-func (n starved) With(use func(clock.Time, peer.Machine)) { use(clock.Time{}, n.machine) }
-
-func TestMailWaitsForAStarvedPeersTicksButNotForEver(t *testing.T) {
-	for wait, want := range map[time.Duration]int{time.Second: 1, time.Hour: 0} {
-		synctest.Test(t, func(t *testing.T) {
-			m := starvedMachine{&wrongClock{}, time.Now().Add(wait)}
-			_, err := (&server{node: starved{machine: m}}).submit(make([]sighting, 1), client.WaitDisk)
-			if refused := errors.Is(err, peer.ErrOverloaded); m.held != want || refused != (want == 0) || refused != time.Now().Before(m.until) {
-				t.Errorf("with ticks first for %v, the peer was given %d, %v early, and the error is %v", wait, m.held, time.Until(m.until), err)
-			}
-		})
 	}
 }
 
