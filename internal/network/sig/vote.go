@@ -6,10 +6,13 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"math/big"
 	"slices"
 
+	//lint:ignore SA1019 It deprecates all pairings, as not post-quantum. The protocol fixes this curve.
+	circl "github.com/cloudflare/circl/ecc/bls12381"
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 )
@@ -154,9 +157,16 @@ func hashToPoint(message []byte, suite string) bls.G1Affine {
 	return point
 }
 
+// signPoint multiplies by CIRCL, which unlike gnark-crypto takes the same time for every secret.
 func signPoint(k *PrivateKey, message bls.G1Affine) []byte {
-	signature := message.ScalarMultiplication(&message, k.voteSecret()).Bytes()
-	return signature[:]
+	var secret circl.Scalar
+	var point circl.G1
+	raw := message.RawBytes()
+	if err := errors.Join(secret.UnmarshalBinary(k.voteSecret().FillBytes(make([]byte, circl.ScalarSize))), point.SetBytes(raw[:])); err != nil {
+		panic(fmt.Sprintf("sig: our own secret or hash was refused: %v", err))
+	}
+	point.ScalarMult(&secret, &point)
+	return point.BytesCompressed()
 }
 
 // decodeSignature makes the standard's checks of a signature, all but the pairing.
