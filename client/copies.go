@@ -15,12 +15,13 @@ type Delivery struct {
 // Copy is a message that this relay has received, unless from a known or an allowed sender.
 type Copy struct {
 	Delivery
-	At       time.Time `json:"at"`
-	NotedAt  time.Time `json:"noted_at,omitzero" doc:"When the node learnt of it, if that was later."`
-	Status   string    `json:"status" doc:"What was said of it then."`
-	Keys     []string  `json:"keys,omitempty" doc:"Those whose listing would mark it, in hex."`
-	ScoredBy string    `json:"scored_by,omitempty" doc:"The key that gave it a score, if any did."`
-	Exempt   bool      `json:"exempt,omitempty" doc:"It is now cleared, or allowed by a fingerprint, so no listing would mark it."`
+	At        time.Time `json:"at"`
+	NotedAt   time.Time `json:"noted_at,omitzero" doc:"When the node learnt of it, if that was later."`
+	Status    string    `json:"status" doc:"What was said of it then."`
+	Keys      []string  `json:"keys,omitempty" doc:"Those whose listing would mark it, in hex."`
+	ScoredBy  string    `json:"scored_by,omitempty" doc:"The key that gave it a score, if any did."`
+	Exempt    bool      `json:"exempt,omitempty" doc:"It is now cleared, or allowed by a fingerprint, so no listing would mark it."`
+	WasExempt bool      `json:"was_exempt,omitempty" doc:"It is not exempt now, but an earlier answer said so of a copy with its words."`
 }
 
 // Noted returns when the node learnt of it.

@@ -284,6 +284,13 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | J63 | [A late version voids certificates of heads and clearings](bugs/a-late-version-voids-heads-and-clearings.md) |
 | | [An announcement that was never served kept a node stale](bugs/an-unserved-announcement-kept-a-node-stale.md) |
 | F78 | [The milter deleted waiting mail before the node had synced it](bugs/the-milter-deleted-mail-before-the-node-had-synced-it.md) |
+| U13 | [Votes were not signed in constant time](bugs/votes-were-not-signed-in-constant-time.md) |
+| F89 | [A failed `senders add` stayed in force](bugs/a-failed-edit-of-senders-stayed-in-force.md) |
+| F94 | [`watch --since` forgot which copies had been exempt](bugs/watch-forgot-which-copies-were-exempt.md) |
+| F93 | [Cleared mail with a long line stayed a Pyzor hit](bugs/a-folded-copy-stayed-a-pyzor-hit.md) |
+| F92, F95 | [`report` guessed which hosts were the site's](bugs/report-guessed-the-sites-hosts.md) |
+| F91 | [A sender's own flag kept spam from being reported](bugs/a-senders-flag-kept-spam-from-being-reported.md) |
+| F90 | [A fold in a number still changed the key of a spam report](bugs/a-fold-in-a-number-changed-a-reports-key.md) |
 | Y93 | [The lease left no time for two rounds of probes](bugs/the-lease-left-no-time-for-two-rounds.md) |
 | Y82 | [A reboot hid a slow campaign that had just been completed](bugs/a-reboot-hid-a-completed-slow-campaign.md) |
 | Y80 | [A lapsed entry ended a new one's lease](bugs/a-lapsed-entry-ended-a-new-ones-lease.md) |

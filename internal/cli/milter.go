@@ -123,8 +123,12 @@ func (o milterOptions) run(ctx context.Context, log *slog.Logger) error {
 		return err
 	}
 	defer mailServers.Close()
-	if scanner.Site.Networks, err = access.ParseNetworks(o.allowFrom); err != nil {
+	networks, err := access.ParseNetworks(o.allowFrom)
+	if err != nil {
 		return fmt.Errorf("--allow-from: %w", err)
+	}
+	if err := scanner.NameNetworks(networks); err != nil {
+		log.Warn("`tallyfold report --dir` will not know of --allow-from; give it --scan", "error", err)
 	}
 	metrics, err := openMetrics(o.metrics, o.allowFrom)
 	if err != nil {

@@ -154,7 +154,10 @@ func eachMessage(in io.Reader, files []string, visit func(mailbox.Message) error
 func (o milterOptions) newSpamReporter() (spamReporter, error) {
 	if o.scanPort == "" {
 		scanner, err := o.newScanner()
-		return scanner.ReportSpam, err
+		if err != nil {
+			return nil, err
+		}
+		return scanner.ReportSpam, scanner.RecallNetworks()
 	}
 	if err := access.CheckAddress(o.scanPort); err != nil {
 		return nil, fmt.Errorf("--scan: %w", err)

@@ -39,8 +39,13 @@ func (w *Watcher) openGap(ctx context.Context) error {
 		keys = append(keys, c.Keys...)
 	}
 	w.gap.add(status.Schemes, keys)
-	if w.cleared == nil { // It has just started, so it has not seen which clearings ended.
-		w.gap.miss(status.Schemes, slices.DeleteFunc(copies, func(c client.Copy) bool { return c.Status != client.Cleared || c.Exempt }))
+	if w.cleared == nil { // It has just started, so it has not seen which clearings and allow entries ended.
+		for _, c := range copies {
+			if c.Exempt && len(c.Keys) > 0 {
+				w.exempt.add(c, c.Keys[0])
+			}
+		}
+		w.gap.miss(status.Schemes, slices.DeleteFunc(copies, func(c client.Copy) bool { return c.Exempt || c.Status != client.Cleared && !c.WasExempt }))
 	}
 	return nil
 }

@@ -185,3 +185,13 @@ func TestAGapClosesUnderASchemeThatWasVotedOut(t *testing.T) {
 		t.Errorf("%v is left (%v)", left.open, err)
 	}
 }
+
+func TestAWatcherNamesACopyThatWasExemptForItsPredecessor(t *testing.T) {
+	freed := client.Copy{At: time.Now().Add(-25 * time.Hour), Status: client.NotPopular, Keys: []string{"aa"}, WasExempt: true}
+	server := httptest.NewServer(&keeper{memory: &client.Memory{AgeSeconds: 86400}, copies: []client.Copy{freed}})
+	defer server.Close()
+	w := Watcher{Node: client.New(server.URL, nil), Since: time.Now().Add(-time.Hour)}
+	if events, err := w.poll(t.Context()); len(events) != 1 || len(events[0].Copies) != 1 {
+		t.Errorf("it tells %v (%v)", events, err)
+	}
+}

@@ -35,6 +35,8 @@ type Log struct {
 	finding sync.Mutex
 	// indexes has the sorted hashes of each part's keys. It takes no memory until somebody asks.
 	indexes map[spool.Part][]uint32
+	// exempted has the copy keys of those that were found exempt, and when this process learnt that. It is nil until it is read.
+	exempted map[string]time.Time
 }
 
 // New returns the log in dir.

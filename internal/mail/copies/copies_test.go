@@ -90,3 +90,17 @@ func TestAQuarterOfAMillionUsualMessagesFit(t *testing.T) {
 		t.Errorf("these are unjudged: %v", found.Copies)
 	}
 }
+
+func TestThatACopyWasExemptOutlastsARestart(t *testing.T) {
+	dir := t.TempDir()
+	l := New(dir)
+	receive(l, 0, 2, 2)
+	if err := l.TrackExempt([]client.Copy{{Keys: []string{key(1)}, Exempt: true}}); err != nil || len(find(l)) != 2 {
+		t.Fatalf("the copies are %q (%v)", find(l), err)
+	}
+	l = New(dir)
+	found := rulestest.Must(l.Find(client.CopyQuery{})).Copies
+	if err := l.TrackExempt(found); err != nil || found[0].WasExempt || !found[1].WasExempt {
+		t.Errorf("found %+v (%v)", found, err)
+	}
+}

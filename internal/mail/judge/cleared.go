@@ -40,7 +40,7 @@ func find(n Network, plan Plan, spam SpamPlan, named bool) client.Finding {
 		return f
 	}
 	f := spam.outweigh(n, plan.lookUp(n, named))
-	if f.Score > 0 && f.Status != client.Spam && len(spam.Marks) > 0 {
+	if f.Status != client.Spam && len(spam.Marks) > 0 {
 		f.Whole = hex.EncodeToString(spam.Marks[0][:wholeBytes])
 	}
 	return f

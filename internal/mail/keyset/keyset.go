@@ -28,7 +28,19 @@ func Of(raw []byte, signer string) (keys [][]byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	sketch, scored := fingerprint.Read(saved.Raw), saved.Verdict().Fingerprint
+	for _, form := range saved.Forms() {
+		var more [][]byte
+		more, err = ofForm(form, saved, signer)
+		keys = append(keys, more...)
+	}
+	if len(keys) == 0 && err != nil {
+		return nil, err
+	}
+	return withDigests(keys, saved), nil
+}
+
+func ofForm(form []byte, saved Saved, signer string) (keys [][]byte, err error) {
+	sketch, scored := fingerprint.Read(form), saved.Verdict().Fingerprint
 	changed := isKey(scored)
 	for _, domain := range saved.signers(signer) {
 		m := signedBy(domain, sketch)
@@ -47,13 +59,15 @@ func Of(raw []byte, signer string) (keys [][]byte, err error) {
 		return nil, fmt.Errorf("it came with the key %s, which this copy does not have: it was changed since, or has another signer; "+
 			"give the message as it came, or that fingerprint", scored)
 	}
-	return withDigest(keys, saved), nil
+	return keys, nil
 }
 
-// withDigest adds Pyzor's, and drops repeats.
-func withDigest(keys [][]byte, s Saved) [][]byte {
-	if digest := pyzor.Digest(s.Raw); !bytes.Equal(digest, inlet.EmptyMail.Fingerprint()) {
-		keys = append(keys, digest)
+// withDigests adds Pyzor's, and drops repeats. Pyzor may be asked before long lines are folded, or after.
+func withDigests(keys [][]byte, s Saved) [][]byte {
+	for _, text := range [][]byte{s.Raw, s.other, mailbox.Folded(s.Raw)} {
+		if digest := pyzor.Digest(text); !bytes.Equal(digest, inlet.EmptyMail.Fingerprint()) {
+			keys = append(keys, digest)
+		}
 	}
 	return lo.UniqBy(keys, func(key []byte) string { return string(key) })
 }
@@ -125,7 +139,7 @@ func ofFile(file []byte, signer string) (keys [][]byte, err error) {
 	// An mbox does not show whether the ">" before a "From" is its own or the sender's, and Pyzor's digest depends on that.
 	if separator, rest, _ := bytes.Cut(file, []byte("\n")); err == nil && bytes.HasPrefix(separator, []byte("From ")) {
 		escaped, _ := Open(rest) // It has been opened once.
-		keys = withDigest(keys, escaped)
+		keys = withDigests(keys, escaped)
 	}
 	if err == nil && len(keys) == 0 {
 		err = errors.New("this message has no keys, so it is never marked")

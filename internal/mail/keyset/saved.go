@@ -19,6 +19,9 @@ import (
 // Saved is a message from a mailbox, without any report that SpamAssassin has wrapped it in.
 type Saved struct {
 	Raw []byte
+	// other is the text with its long lines folded, if Raw has them rejoined, or the reverse. unsure says that either may have been scored.
+	other  []byte
+	unsure bool
 	// Envelope has the wrapping's verdicts too.
 	mailbox.Envelope
 }
@@ -62,11 +65,24 @@ func Open(raw []byte) (Saved, error) {
 
 // asScored rejoins long lines, if the verdict shows that they were folded only after the scan.
 func (s Saved) asScored(v mailbox.Verdict) Saved {
-	joined := Saved{mailbox.Unfolded(s.Raw), s.Envelope}
-	if len(joined.Raw) < len(s.Raw) && joined.fits(v) && !s.fits(v) {
+	joined := Saved{Raw: mailbox.Unfolded(s.Raw), other: s.Raw, Envelope: s.Envelope}
+	if len(joined.Raw) == len(s.Raw) {
+		return s
+	}
+	cameJoined, cameFolded := joined.fits(v), s.fits(v)
+	if cameJoined && !cameFolded {
 		return joined
 	}
+	s.other, s.unsure = joined.Raw, cameJoined == cameFolded
 	return s
+}
+
+// Forms returns each text that the message may have come as.
+func (s Saved) Forms() [][]byte {
+	if s.unsure {
+		return [][]byte{s.Raw, s.other}
+	}
+	return [][]byte{s.Raw}
 }
 
 func (s Saved) fits(v mailbox.Verdict) bool {

@@ -58,10 +58,37 @@ func (f *File) Save() error {
 	}
 	records := maps.Clone(f.records)
 	f.mu.Unlock()
-	if err := disk.Write(f.path, encode(records), disk.Secret); err != nil {
-		return fmt.Errorf("saving the known senders: %w", err)
+	if err := f.write(records); err != nil {
+		return err
 	}
 	f.saved = changes
+	return nil
+}
+
+// ErrUnsaved is among the errors of a failed disk.
+var ErrUnsaved = errors.New("saving the known senders")
+
+// Commit is [Senders.Edit], but the edits come into force only once they are on disk.
+func (f *File) Commit(edits []client.SenderEdit) error {
+	f.saving.Lock()
+	defer f.saving.Unlock()
+	f.mu.Lock()
+	draft := &Senders{records: maps.Clone(f.records)}
+	f.changes++ // A write may fail and yet replace the file. The next Save then puts that right.
+	f.mu.Unlock()
+	if err := draft.Edit(edits); err != nil {
+		return err
+	}
+	if err := f.write(draft.records); err != nil {
+		return err
+	}
+	return f.Edit(edits)
+}
+
+func (f *File) write(records map[string]record) error {
+	if err := disk.Write(f.path, encode(records), disk.Secret); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnsaved, err)
+	}
 	return nil
 }
 

@@ -37,9 +37,8 @@ type Envelope struct {
 	// Milters is the one of them that every relay keeps a sender from forging.
 	Milters Verdict
 	// BySMTP says that it has been sent, and was not made where it is stored.
-	BySMTP bool
-	// Submitted says that one of the relay's own users has sent it, and no other site passed it on.
-	Submitted bool
+	BySMTP   bool
+	received []string
 }
 
 // readHeader reads as far as that is well formed.
@@ -61,7 +60,7 @@ func Describe(raw []byte) Envelope {
 		Verdicts:     verdicts(h),
 		Milters:      ReadVerdict(h.Get("X-Tallyfold")),
 		BySMTP:       slices.ContainsFunc(h.Values("Received"), withSMTP.MatchString),
-		Submitted:    isSubmitted(h.Values("Received")),
+		received:     h.Values("Received"),
 	}
 	domain := e.From[strings.LastIndexByte(e.From, '@')+1:]
 	// A reader may be shown another From than the one that was checked.

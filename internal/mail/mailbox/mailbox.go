@@ -29,20 +29,27 @@ type Message struct {
 	// Loose says that its separator in an mbox follows no blank line, or has a byte order mark. Some writers do not
 	// escape such a line, so the message may be a part of the one before. Last says that it ends its file.
 	Loose, Last bool
-	inMbox      bool
+	// tended says that a mail program keeps flags in that mbox, and does not just add to it.
+	inMbox, tended bool
 }
 
 // DeletedField is a pattern for the field, as "name: value", by which an mbox says that a message has been deleted or moved.
 const DeletedField = `X-Mozilla-Status:\s*[0-9a-f]{3}[89a-f]\b|X-Status:\s*[AFT]*D[AFT]*\s*$`
 
-// Deleted says whether its mailbox has flagged the message for removal. Outside an mbox, such a field is the sender's.
+// Deleted says whether its mailbox has flagged the message for removal. A sender can write such fields too,
+// so they count only where a mail program puts them.
 func (m Message) Deleted() bool {
 	if !m.inMbox {
 		return trashFlag.MatchString(m.Name)
 	}
 	h := readHeader(m.Raw)
 	says := func(name string) bool { return deletedField.MatchString(name + ":" + h.Get(name)) }
-	return trashFlag.MatchString(m.Name) || says("X-Mozilla-Status") || says("X-Status")
+	for fields := h.Fields(); fields.Next() && fields.Key() != "Received"; {
+		if fields.Key() == "X-Mozilla-Status" && says(fields.Key()) {
+			return true
+		}
+	}
+	return trashFlag.MatchString(m.Name) || m.tended && says("X-Status")
 }
 
 var (
@@ -179,7 +186,10 @@ func split(in *bufio.Reader, m Message, visit func(Message) error) (err error) {
 		if m.Raw, more, err = next(); err != nil {
 			return fmt.Errorf("reading message %d of %q: %w", number, file, err)
 		}
-		m.Last = !more
+		if m.Last = !more; number == 1 && m.inMbox {
+			h := readHeader(m.Raw)
+			m.tended = h.Has("X-IMAP") || h.Has("X-IMAPbase") || h.Has("Status")
+		}
 		if err := visit(m); err != nil {
 			return err
 		}

@@ -93,3 +93,15 @@ func Unfolded(raw []byte) []byte {
 	}
 	return joined
 }
+
+// Folded returns a copy of a message with the breaks that Postfix now makes.
+func Folded(raw []byte) []byte {
+	folded := make([]byte, 0, len(raw))
+	for line := range bytes.Lines(raw) {
+		for room := foldedLengths[0]; len(bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r"))) > room; room = foldedLengths[0] - 1 {
+			folded, line = append(append(folded, line[:room]...), "\n "...), line[room:]
+		}
+		folded = append(folded, line...)
+	}
+	return folded
+}

@@ -20,9 +20,11 @@ var (
 	fromClient = regexp.MustCompile(`^from\s+\S+\s+\((?:(\S+)\s+)?\[(?:IPv6:)?([^\]]+)\]`)
 )
 
-// isSubmitted looks for a user's hop, below none but those by which a server had the message back from a filter, or from another host of its site.
-func isSubmitted(received []string) bool {
-	server := ""
+// Submitted says that one of the site's own users has sent it. It looks for a user's hop, below none but those by which
+// a server had the message back from a filter, or from another host of its site. The operator may have named some of those.
+func (e Envelope) Submitted(named func(netip.Addr) bool) bool {
+	received := e.received
+	var server, passedBy, passedTo string
 	for i, hop := range received {
 		by := serverOf(hop)
 		name, address := clientOf(hop)
@@ -31,12 +33,15 @@ func isSubmitted(received []string) bool {
 		case bySendmail.MatchString(hop) && slices.ContainsFunc(received[i+1:], hadIt):
 			server = cmp.Or(server, by)
 		case bySendmail.MatchString(hop) || byLogin.MatchString(hop):
-			return server == "" || by == server
+			// A private address may be a proxy's, and a name in the server's domain that of its hoster's other customer.
+			return (server == "" || by == server) && (passedTo == "" || cmp.Or(siteOf(by), siteOf(passedBy)) == siteOf(passedTo))
 		case !withSMTP.MatchString(hop):
 		case address.IsLoopback():
 			server = cmp.Or(server, by)
-		case address.IsPrivate() || sameSite(name, by):
+		case named(address):
 			server = ""
+		case address.IsPrivate() || siteOf(name) != "" && siteOf(name) == siteOf(by):
+			server, passedBy, passedTo = "", name, cmp.Or(passedTo, by)
 		default:
 			return false
 		}
@@ -60,7 +65,8 @@ func clientOf(hop string) (name string, address netip.Addr) {
 	return name, address
 }
 
-func sameSite(host, other string) bool {
-	site, err := publicsuffix.EffectiveTLDPlusOne(strings.ToLower(host))
-	return err == nil && strings.HasSuffix("."+strings.ToLower(other), "."+site)
+// siteOf returns a host's registered domain.
+func siteOf(host string) string {
+	site, _ := publicsuffix.EffectiveTLDPlusOne(strings.ToLower(host)) // A bare name has none.
+	return site
 }

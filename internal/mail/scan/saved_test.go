@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"strings"
 	"testing"
 
@@ -30,21 +31,23 @@ func TestMailThatCameAsKnownOrAllowedIsNotReported(t *testing.T) {
 		envelope http.Header
 		want     string
 	}{
-		"allowed":                      {allowed + plain, nil, client.Allowed},
-		"without a field that it had":  {known + broken, nil, client.Known},
-		"a user's":                     {"X-Spam-Tallyfold: uncounted; reason=own\r\n" + plain, nil, client.Uncounted},
-		"scanned by its sender too":    {allowed + "X-Spam-Tallyfold: not_popular; fingerprint=ab\r\n" + plain, nil, client.Allowed},
-		"a user's, with no header":     {submitted + plain, nil, client.Uncounted},
-		"another site's user's":        {"Received: from a.example ([192.0.2.7]) by mx with ESMTP\r\n" + submitted + plain, nil, client.Taken},
-		"the same, by a proxy":         {"Received: from a.example ([127.0.0.1]) by ours with ESMTP\r\n" + submitted + plain, nil, client.Taken},
-		"a user's, by a private host":  {"Received: from mx (unknown [10.0.0.2]) by ours with ESMTP\r\n" + submitted + plain, nil, client.Uncounted},
-		"a user's, by a public host":   {"Received: from mx (b.us.example [192.0.2.7]) by a.us.example with ESMTP\r\n" + submitted + plain, nil, client.Uncounted},
-		"by a host that only says so":  {"Received: from b.us.example (unknown [192.0.2.7]) by a.us.example with ESMTP\r\n" + submitted + plain, nil, client.Taken},
-		"a user's, back from a filter": {sendmail + sendmail + plain, nil, client.Uncounted},
-		"a stranger's, back likewise":  {sendmail + "Received: from a.example ([192.0.2.7]) by mx with ESMTP\r\n" + plain, nil, client.Taken},
-		"never signed":                 {known + plain, nil, client.Taken},
-		"straight from its sender":     {allowed + plain, http.Header{"Client-Ip": {"192.0.2.7"}}, client.Taken},
-		"SpamAssassin says otherwise":  {"X-Spam-Tallyfold: popular; fingerprint=ab\r\n" + allowed + plain, nil, client.Taken},
+		"allowed":                       {allowed + plain, nil, client.Allowed},
+		"without a field that it had":   {known + broken, nil, client.Known},
+		"a user's":                      {"X-Spam-Tallyfold: uncounted; reason=own\r\n" + plain, nil, client.Uncounted},
+		"scanned by its sender too":     {allowed + "X-Spam-Tallyfold: not_popular; fingerprint=ab\r\n" + plain, nil, client.Allowed},
+		"a user's, with no header":      {submitted + plain, nil, client.Uncounted},
+		"another site's user's":         {"Received: from a.example ([192.0.2.7]) by mx with ESMTP\r\n" + submitted + plain, nil, client.Taken},
+		"the same, by a proxy":          {"Received: from a.example ([127.0.0.1]) by ours with ESMTP\r\n" + submitted + plain, nil, client.Taken},
+		"a user's, by a private host":   {"Received: from mx (unknown [10.0.0.2]) by ours with ESMTP\r\n" + submitted + plain, nil, client.Uncounted},
+		"a user's, by a public host":    {"Received: from mx (b.us.example [192.0.2.7]) by a.us.example with ESMTP\r\n" + submitted + plain, nil, client.Uncounted},
+		"another's, by a port forward":  {"Received: from x (unknown [172.17.0.1]) by a.us.example with ESMTP\r\n" + submitted + plain, nil, client.Taken},
+		"another's, at the same hoster": {"Received: from x (b.us.example [192.0.2.7]) by a.us.example with ESMTP\r\n" + strings.Replace(sendmail, "mx", "www.shop.example", 1) + plain, nil, client.Taken},
+		"by a host that only says so":   {"Received: from b.us.example (unknown [192.0.2.7]) by a.us.example with ESMTP\r\n" + submitted + plain, nil, client.Taken},
+		"a user's, back from a filter":  {sendmail + sendmail + plain, nil, client.Uncounted},
+		"a stranger's, back likewise":   {sendmail + "Received: from a.example ([192.0.2.7]) by mx with ESMTP\r\n" + plain, nil, client.Taken},
+		"never signed":                  {known + plain, nil, client.Taken},
+		"straight from its sender":      {allowed + plain, http.Header{"Client-Ip": {"192.0.2.7"}}, client.Taken},
+		"SpamAssassin says otherwise":   {"X-Spam-Tallyfold: popular; fingerprint=ab\r\n" + allowed + plain, nil, client.Taken},
 	} {
 		got, err := New(configFor(&trustingNode{})).reportSpam(t.Context(), strings.NewReader(tc.message), tc.envelope)
 		if err != nil || !strings.HasPrefix(got, tc.want) {
@@ -85,6 +88,17 @@ func TestAFilterThatEximCallsGetsEximsAnswerAndTeachesNothing(t *testing.T) {
 		s.answer(w, r, quiet)
 		if got := w.Body.String(); !strings.HasPrefix(got, "popular") || node.told.Aligned != tc.scanned || strings.Contains(got, "signer=") != tc.scanned {
 			t.Errorf("%+v: %s", tc, got)
+		}
+	}
+}
+
+func TestAUsersMailFromANamedHostIsNotReported(t *testing.T) {
+	s := New(configFor(&trustingNode{}))
+	s.Site.Networks = []netip.Prefix{netip.MustParsePrefix("100.64.0.0/29")}
+	for address, want := range map[string]string{"100.64.0.2": client.Uncounted, "100.64.0.9": client.Taken} {
+		hops := "Received: from b (unknown [" + address + "]) by mx.a.example with ESMTP\r\nReceived: by mx.b.example (Postfix, from userid 8) id 2\r\n"
+		if got, err := s.ReportSpam(t.Context(), strings.NewReader(hops+plain)); !strings.HasPrefix(got, want) {
+			t.Errorf("from %s: %q, %v", address, got, err)
 		}
 	}
 }

@@ -3,12 +3,14 @@ package scan
 // This file reports the mail that a user, a trap or a filter has called spam.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
@@ -29,7 +31,7 @@ func (s *Scanner) ReportSpam(ctx context.Context, message io.Reader) (string, er
 
 // reportSpam takes the request headers of the scan port too.
 func (s *Scanner) reportSpam(ctx context.Context, message io.Reader, envelope http.Header) (string, error) {
-	m, verdict, err := s.readSpam(message, envelope)
+	reports, verdict, err := s.readSpam(message, envelope)
 	if verdict.Wanted() { // By an envelope, or a signature, that the saved copy may no longer have.
 		return verdict.Status, nil
 	}
@@ -38,8 +40,22 @@ func (s *Scanner) reportSpam(ctx context.Context, message io.Reader, envelope ht
 	}
 	ctx, cancel := context.WithTimeout(ctx, spamPatience)
 	defer cancel()
+	var line string
+	for _, report := range reports {
+		next, err := s.deliverSpam(ctx, report, envelope.Values("Client-IP") != nil)
+		if err != nil {
+			return "", err
+		}
+		if line = cmp.Or(line, next); next == client.Allowed || next == client.Known {
+			break
+		}
+	}
+	return line, nil
+}
+
+// deliverSpam is more patient for a filter, which has gone on and will not try again.
+func (s *Scanner) deliverSpam(ctx context.Context, m client.SpamReport, byFilter bool) (string, error) {
 	receipt, err := s.sendSpam(ctx, m)
-	byFilter := envelope.Values("Client-IP") != nil // It has gone on, and will not try again.
 	for overloaded(client.Judgement{}, err) || byFilter && ctx.Err() == nil && (unanswered(err) || unavailable(err)) {
 		time.Sleep(spamRetryEvery)
 		receipt, err = s.sendSpam(ctx, m)
@@ -58,16 +74,16 @@ func (s *Scanner) reportSpam(ctx context.Context, message io.Reader, envelope ht
 	return fmt.Sprintf("%s; keys=%d; fingerprint=%x", receipt.Status, len(receipt.Keys), []byte(receipt.Keys[0])), nil
 }
 
-// readSpam also returns what the relay said of the message when it came. One that a filter has only just
-// been given has a Client-IP, and any such header or wrapping is its sender's.
-func (s *Scanner) readSpam(message io.Reader, envelope http.Header) (r client.SpamReport, verdict mailbox.Verdict, err error) {
+// readSpam returns a report for each form that the message may have come in, and what the relay said of it then.
+// One that a filter has only just been given has a Client-IP, and any such header or wrapping is its sender's.
+func (s *Scanner) readSpam(message io.Reader, envelope http.Header) (r []client.SpamReport, verdict mailbox.Verdict, err error) {
 	in := s.Receive()
 	defer in.Reset()
 	switch err := copyMessage(in, message); {
 	case err != nil:
 		return r, verdict, &client.Error{Code: http.StatusBadRequest, Message: "the message was cut short"}
 	case in.dropped == reasonTooLarge:
-		return r, verdict, nil // It has no keys.
+		return []client.SpamReport{{}}, verdict, nil // It has no keys.
 	case in.dropped != "":
 		return r, verdict, errors.New("too much other mail is in memory")
 	case !mailbox.IsMessage(in.raw):
@@ -79,14 +95,22 @@ func (s *Scanner) readSpam(message io.Reader, envelope http.Header) (r client.Sp
 			return r, verdict, &client.Error{Code: http.StatusBadRequest, Message: err.Error()}
 		}
 	}
-	inner, verdict := &Incoming{raw: saved.Raw}, saved.Verdict()
-	if verdict.Status == "" && saved.Submitted { // Such mail gets no header.
+	verdict = saved.Verdict()
+	if verdict.Status == "" && saved.Submitted(s.Site.Names) { // Such mail gets no header.
 		verdict = mailbox.Verdict{Status: client.Uncounted, Reason: reasonOwn}
 	}
-	inner.setEnvelope(envelope)
-	r.Message, r.Unchecked = s.read(inner)
-	// A signature may have expired since, or a field that it covers have been removed.
-	r.Message.Aligned = r.Message.Aligned || verdict.Signer != "" && verdict.Signer == domainOf(r.Message.From) && saved.HasSignature
+	for _, form := range saved.Forms() {
+		inner := &Incoming{raw: form}
+		inner.setEnvelope(envelope)
+		m, unchecked := s.read(inner)
+		// A signature may have expired since, or a field that it covers have been removed.
+		m.Aligned = m.Aligned || verdict.Signer != "" && verdict.Signer == domainOf(m.From) && saved.HasSignature
+		if report := (client.SpamReport{Message: m, Unchecked: unchecked}); len(m.Signers) > 0 { // It is the form that was signed.
+			r = slices.Insert(r, 0, report)
+		} else {
+			r = append(r, report)
+		}
+	}
 	return r, verdict, nil
 }
 

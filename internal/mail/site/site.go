@@ -121,6 +121,11 @@ type Site struct {
 	passages Recent[place, passage]
 }
 
+// Names says whether an address is in those networks.
+func (s *Site) Names(address netip.Addr) bool {
+	return slices.ContainsFunc(s.Networks, func(p netip.Prefix) bool { return p.Bits() > 0 && p.Contains(address) })
+}
+
 // Meet notes a server, and the name of its software.
 func (s *Site) Meet(server, program string) { s.programs.Put(server, program) }
 
@@ -191,7 +196,7 @@ func addressOf(text string) netip.Addr {
 // earlierHop returns the latest of a message's hops that was within the site, if any. A stranger can write any Received field,
 // and is told queue ids, so none is believed unless the client is within the site too.
 func (s *Site) earlierHop(way Way, host string, client netip.Addr, hops []hop) hop {
-	named := slices.ContainsFunc(s.Networks, func(p netip.Prefix) bool { return p.Bits() > 0 && p.Contains(client) })
+	named := s.Names(client)
 	_, isServer := s.programs.Get(host)
 	trusted := named || isServer && host != "" || way == Accepted
 	if len(hops) == 0 || !trusted && !client.IsLoopback() {

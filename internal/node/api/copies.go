@@ -44,6 +44,9 @@ func (s *server) copies(r *http.Request) (any, error) {
 	for i, c := range page.Copies {
 		page.Copies[i].Exempt = s.local.Mail.Exempt(view, c)
 	}
+	if err := s.local.Mail.Copies.TrackExempt(page.Copies); err != nil {
+		return nil, refuse(http.StatusInsufficientStorage, "%v", err)
+	}
 	page.Standing = s.standing()
 	return page, nil
 }

@@ -19,6 +19,7 @@ import (
 	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 	"tallyfold.org/tallyfold/internal/mail/judge"
+	"tallyfold.org/tallyfold/internal/mail/known"
 	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/node/pleas"
@@ -281,11 +282,10 @@ func (s *server) editSenders(r *http.Request) (any, error) {
 		return nil, err
 	}
 	senders := s.local.Mail.Senders
-	if err := senders.Edit(body.Edits); err != nil {
-		return nil, malformed("%v", err)
-	}
-	if err := senders.Save(); err != nil {
+	if err := senders.Commit(body.Edits); errors.Is(err, known.ErrUnsaved) {
 		return nil, refuse(http.StatusInsufficientStorage, "%v", err)
+	} else if err != nil {
+		return nil, malformed("%v", err)
 	}
 	edited := []client.Sender{}
 	for _, e := range body.Edits {
