@@ -413,6 +413,10 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | O15 | [One version could replace every member](bugs/one-version-replaced-every-member.md) |
 | F26, F28 | [`Received` lines were misread, or believed of strangers](bugs/received-lines-were-misread.md) |
 | W6, H13, G4 | [Renewals beyond a quota were skipped for good](bugs/renewals-beyond-a-quota-were-skipped.md) |
+| L130 e, U25 | [A holder took its copy too late to count with the others](bugs/a-holder-took-its-copy-too-late.md) |
+| L130 d1 | [An old list held down the pace of the mail that it waited for](bugs/an-old-list-held-the-pace-down.md) |
+| L130 d2 | [A filling window slowed its node](bugs/a-filling-window-slowed-its-node.md) |
+| L130 a1 and b | [A late listing ended the wait for its count](bugs/a-late-listing-ended-its-counts-wait.md) |
 | L130 d | [Renewals fed on themselves](bugs/renewals-fed-on-themselves.md) |
 | F20, F35 | [After a new authority, renewing a request ended its clearing](bugs/renewing-a-request-ended-a-clearing.md) |
 | Y22 | [Reports that met after a cut and restarts listed nothing](bugs/restarts-in-a-cut-kept-saved-reports-apart.md) |

@@ -10,4 +10,6 @@ Items also went unlisted around roster changes on a full core, which was not tra
 
 **Not tried.** Accept calls while the log is read, and date their claims by their arrival.
 
+[A later trace](a-holder-took-its-copy-too-late.md) showed the same with stamps, among 36 nodes.
+
 **No test.** The small case passed once under protocol 7, though no change aimed at it. [Starts are quicker](a-start-synced-each-file-in-turn.md), which may only hide it.

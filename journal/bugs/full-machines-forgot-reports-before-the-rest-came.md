@@ -15,3 +15,10 @@
 **Cost.** That memory, and as many more files of the log.
 
 **L130 e still shows.** Among 36 nodes on one core, with two outages, 30 items were never listed. The eight that we saw shared one restarted holder. Another run had 15, and one before these fixes 138. Restarted holders accepted the mail of ten late items 9 to 30 s after their start, following refusals and timeouts. Those never listed are not traced.
+
+## Calm machines too
+
+Those items [have since been traced](a-holder-took-its-copy-too-late.md), and had another cause.
+
+A member now also keeps old reports while any neighbour is silent, so the test of eight epochs passes. In a large network that is nearly always, and costs up to those 192 MiB.
+`TestAReportThatIsThirtyEpochsLateMeetsThoseThatWereInTime` is expected to fail: any bound on the memory leaves some cut that is too long.

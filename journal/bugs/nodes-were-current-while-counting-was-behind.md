@@ -23,3 +23,6 @@ With epochs under 90 s, peers that are not jurors can be current for up to eight
 **Tests.** `TestNoCountIsShownAsSurePastItsDeadline` (internal/lab/ambush), `TestLargeRelaysConfirmNoMoreThanIsListedInTime` (internal/lab/sim). `TestNoCountIsShownAsSureWhileItsHoldersAreCutOff` is expected to fail.
 
 **Cost.** A network that is behind flagged nothing, not even what it listed, [until that was mended](an-overload-stopped-all-flagging.md). On the simulator's overfull machine, 27% of the answers were stale, where the test had allowed 5%. Whoever fills most machines with mail that looks ordinary can bring that about, and whoever floods one relay with campaigns can make it refuse mail.
+
+**L131, looked at again.** In two more runs of that cut, 14 of 108 and 24 of 119 counts were too low. The first items of the cut fall due 6 s after the heal, when the returning nodes have only just caught up; in a cut of 21 s they would fall due before it.
+So only `stale` could cover them. But 11 liars of 36 can fall silent and return with backdated mail as often as they like, and promise 4 then allows 5 s of that in a minute. The two promises conflict, whatever the messages.
