@@ -190,7 +190,14 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 
 | | Open |
 |---|---|
-| Y62 | [Founders that never start kept others catching up](bugs/absent-founders-keep-others-catching-up.md) |
+| U11 | [A forged header passed by `sendmail` or a second port](bugs/a-forged-header-passed-by-other-ports.md) |
+| N27, U29 | [Floods held items up in a large network](bugs/floods-held-items-up-in-a-large-network.md) |
+| L62, U39 | [The test of roster changes asked for a recount before it was due](bugs/a-test-asked-for-a-recount-too-soon.md) |
+| U38, U39 | [The outside checks did not know the lease](bugs/the-outside-checks-did-not-know-the-lease.md) |
+| P66 | [Empty disks vouched for each other's clearings](bugs/empty-disks-vouched-for-each-others-clearings.md) |
+| R19, U35 | [A `move` that was stopped was made anyway](bugs/a-stopped-move-was-made.md) |
+| R97, U36, U48 | [Setting its modes or its owner again makes an authority's folder seem a copy](bugs/setting-modes-again-makes-an-authority-seem-a-copy.md) |
+| Y62, J44 | [Founders that never start kept others catching up](bugs/absent-founders-keep-others-catching-up.md) |
 | Y63, Y65 | [A new majority waits for the old one](bugs/a-new-majority-waits-for-the-old-one.md) |
 | Y64 | [A node that caught up skipped the lease](bugs/a-node-that-caught-up-skipped-the-lease.md) |
 | P12, L130 e, U3 | [Full machines forgot reports before the rest had come](bugs/full-machines-forgot-reports-before-the-rest-came.md) |
@@ -203,27 +210,15 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | Y20, Y21 | [Mail from a very long cut was tallied, but listed nothing](bugs/mail-from-a-very-long-cut-listed-nothing.md) |
 | U19, U45 | [One sound witness too few leaves peers stale](bugs/one-sound-witness-too-few.md) |
 | Y81 | [A wiped member got only part of a full window back](bugs/a-full-window-did-not-fit-twice.md) |
-| Y91, J82 | [Whole logs were taken for backups](bugs/whole-logs-were-taken-for-backups.md) |
-| Y69 | [A roster version hid a loss that nobody had yet seen](bugs/a-version-hides-a-loss-that-nobody-has-seen.md) |
 | K3, K40 | [A claim was confirmed before it had a date](bugs/a-claim-was-confirmed-without-a-date.md) |
 | Y40 | [Copies that met within the window are not listed if a cut outlasts the first](bugs/a-cut-outlasts-the-first-copies.md) |
 | U130, part of U13 | [A Pyzor digest gives a short code away](bugs/a-digest-gives-a-short-code-away.md) |
-| F80 | [A folded line changed the key of a spam report](bugs/a-folded-line-changed-a-reports-key.md) |
-| F81 | [Rescued mail in an mbox was reported as spam](bugs/rescued-mail-in-an-mbox-was-reported.md) |
-| F82 | [A result that came too late was noted as delivered](bugs/a-late-result-was-noted-as-delivered.md) |
-| F83, F85 | [`report` mistook users' mail for strangers', and the reverse](bugs/stored-mail-was-taken-for-the-wrong-senders.md) |
-| F84 | [A returning member discarded its milter's mail](bugs/a-returning-member-discarded-kept-mail.md) |
-| U35 | [Four small answers misled](bugs/small-misleading-answers.md) |
-| F86 | [`watch` missed the end of a clearing while it was stopped](bugs/watch-missed-a-clearings-end.md) |
-| F87 | [A kept message's copy was dated late](bugs/a-kept-copy-was-dated-late.md) |
-| F88 | [A wrong token lost the milter's mail](bugs/a-wrong-token-emptied-the-milters-folder.md) |
 | F49 | [A fingerprint clears no Pyzor digest](bugs/a-fingerprint-clears-no-digest.md) |
 | J84, J90, J92, J93 | [A member that had been away vouched for those that lost their disks](bugs/an-absent-member-vouched-for-lost-disks.md) |
-| Y90 | [Members that had lost their disks listed items again](bugs/lost-disks-listed-items-again.md) |
 | Y41, Y100, Y101 | [A further stamped copy does not list an item again](bugs/a-further-copy-lists-nothing.md) |
 | H16 | [A new roster version hid the loss of reports](bugs/a-new-version-hid-a-loss.md) |
 | F57 | [Exim's cutthrough passes a forged header](bugs/exims-cutthrough-passes-a-forged-header.md) |
-| U7, U14, U15, U16, U32 | [Floods that were known only by reading, or from early protocols](bugs/floods-that-were-only-read.md) |
+| U47, U14, U15, U16, U32 | [Floods that were known only by reading, or from early protocols](bugs/floods-that-were-only-read.md) |
 | F24 | [Requeued mail lost its mark](bugs/requeued-mail-lost-its-mark.md) |
 | F77 | [A short spam that poses as a notice is not marked](bugs/short-spam-poses-as-a-notice.md) |
 | O2, O12 | [An authority that was cut off reseeded, and dropped a running member](bugs/a-cut-off-authority-acted-alone.md) |
@@ -236,7 +231,6 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | L130 b and c, U21, U22; L131 | [Nodes were current while counting was behind](bugs/nodes-were-current-while-counting-was-behind.md) |
 | B2, O13, O10, O11 | [Old and withdrawn votes were carried, and a used invitation worked again](bugs/old-votes-were-carried.md) |
 | count-3, N33 | [Some sizes had worse odds than were promised](bugs/sizes-with-worse-odds-than-promised.md) |
-| C6, E13, F50, F51 | [The milter dropped mail that got no answer](bugs/the-milter-dropped-mail-that-got-no-answer.md) |
 | F31, F27, F75 | [The new key of the whole, and what 32c8f12 stored and sends](bugs/the-new-whole-and-what-was-stored.md) |
 | C9, F3, F58 | [`verify` passed edited clearings, and ones that never held](bugs/verify-passed-edited-clearings.md) |
 | A130 | [Liars who hold a committee slow its tempo, and can keep a count low](bugs/liars-slow-a-committees-tempo.md) |
@@ -280,6 +274,19 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 
 | | Fixed |
 |---|---|
+| Y90 | [Members that had lost their disks listed items again](bugs/lost-disks-listed-items-again.md) |
+| C6, E13, F50, F51 | [The milter dropped mail that got no answer](bugs/the-milter-dropped-mail-that-got-no-answer.md) |
+| F88 | [A wrong token lost the milter's mail](bugs/a-wrong-token-emptied-the-milters-folder.md) |
+| F87 | [A kept message's copy was dated late](bugs/a-kept-copy-was-dated-late.md) |
+| F86 | [`watch` missed the end of a clearing while it was stopped](bugs/watch-missed-a-clearings-end.md) |
+| U35 | [Four small answers misled](bugs/small-misleading-answers.md) |
+| F84 | [A returning member discarded its milter's mail](bugs/a-returning-member-discarded-kept-mail.md) |
+| F83, F85 | [`report` mistook users' mail for strangers', and the reverse](bugs/stored-mail-was-taken-for-the-wrong-senders.md) |
+| F82 | [A result that came too late was noted as delivered](bugs/a-late-result-was-noted-as-delivered.md) |
+| F81 | [Rescued mail in an mbox was reported as spam](bugs/rescued-mail-in-an-mbox-was-reported.md) |
+| F80 | [A folded line changed the key of a spam report](bugs/a-folded-line-changed-a-reports-key.md) |
+| Y69 | [A roster version hid a loss that nobody had yet seen](bugs/a-version-hides-a-loss-that-nobody-has-seen.md) |
+| Y91, J82 | [Whole logs were taken for backups](bugs/whole-logs-were-taken-for-backups.md) |
 | Y68 | [Members that lost their rings vouch for others' denials](bugs/members-without-rings-vouch-for-others.md) |
 | J63 | [A late version voids certificates of heads and clearings](bugs/a-late-version-voids-heads-and-clearings.md) |
 | | [An announcement that was never served kept a node stale](bugs/an-unserved-announcement-kept-a-node-stale.md) |
@@ -295,7 +302,6 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | Y82 | [A reboot hid a slow campaign that had just been completed](bugs/a-reboot-hid-a-completed-slow-campaign.md) |
 | Y80 | [A lapsed entry ended a new one's lease](bugs/a-lapsed-entry-ended-a-new-ones-lease.md) |
 | Y61 | [A restart put held listings in the memory](bugs/a-restart-put-held-listings-in-the-memory.md) |
-| | [The outside checks did not know the lease (U38, U39): partly open](bugs/the-outside-checks-did-not-know-the-lease.md) |
 | Y70 | [A held listing hid a past one](bugs/a-held-listing-hides-a-past-one.md) |
 | A131, H9 | [After an outage, a tally names the version before](bugs/a-tally-names-the-version-before.md) |
 | W3 | [A backup from before the first run was trusted](bugs/a-backup-from-before-the-first-run-was-trusted.md) |
@@ -345,7 +351,6 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | C2 | [A crash lost a clearing that every member showed](bugs/a-crash-lost-a-clearing-that-all-showed.md) |
 | F1 | [Cleared mail was refused while its node doubted the list](bugs/a-doubt-hid-a-clearing.md) |
 | E29, E28, E23 | [A filter behind Exim judged mail again](bugs/a-filter-behind-exim-judged-mail-again.md) |
-| U11 | [A forged header passed by `sendmail` or a second port](bugs/a-forged-header-passed-by-other-ports.md) |
 | Q3, J26 | [A member remembered a listing that expelled members had forged](bugs/a-forged-listing-was-remembered.md) |
 | G3 | [A full window missed the copy that completed a count](bugs/a-full-window-missed-the-completing-copy.md) |
 | F9, F10 | [A gateway kept the policy of its start](bugs/a-gateway-kept-the-policy-of-its-start.md) |
@@ -566,7 +571,6 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | L53 | [The lab's checker counted a holder that had just been wiped](bugs/the-checker-counted-a-wiped-holder.md) |
 | L60 | [Writing a new roster stopped the ticks, and so made nodes stale](bugs/writing-a-roster-stopped-the-ticks.md) |
 | L61 | [After a second pause a node asked nobody, and stayed stale](bugs/a-second-pause-left-a-node-waiting.md) |
-| L62 | [The test of roster changes asked for a recount before it was due](bugs/a-test-asked-for-a-recount-too-soon.md) |
 | L70 | [The growth test failed in CI while other heavy tests ran](bugs/the-growth-test-failed-in-ci.md) |
 | L100 | [A tick waited for a line of the log](bugs/a-tick-waited-for-the-log.md) |
 | L110 | [Heads multiplied on starved machines](bugs/heads-multiplied-on-starved-machines.md) |
@@ -640,7 +644,6 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | M170 | [`watch` passed over some copies that had gone unmarked](bugs/watch-passed-over-copies-of-what-it-had-told.md) |
 | N16 | [Pyzor's `report` said OK before the sighting was on disk](bugs/pyzor-report-before-disk.md) |
 | N19 | [A receipt or certificate could not be verified once its roster was gone](bugs/evidence-outlived-its-roster.md) |
-| N27 | [Floods held items up in a large network](bugs/floods-held-items-up-in-a-large-network.md) |
 | N28 | [One count was over 25% out at the end of each `failures` run](bugs/a-slices-count-looked-wrong.md) |
 | N29, N81 | [A flood kept a large relay from reporting](bugs/a-flood-kept-a-large-relay-from-reporting.md) |
 | N44 | [Thin lines go stale under a flood, and are slow to recover from a split](bugs/thin-lines-go-stale-under-a-flood.md) |
@@ -674,7 +677,6 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | P62 | [The only stamp of a second source lowered a count](bugs/a-second-sources-only-stamp-lowered-a-count.md) |
 | P63 | [A denial named a bare head](bugs/a-denial-named-a-bare-head.md) |
 | P65 | [A late roster made popular what only liars had claimed](bugs/a-late-roster-made-liars-claims-popular.md) |
-| P66 | [Empty disks vouched for each other's clearings](bugs/empty-disks-vouched-for-each-others-clearings.md) |
 | P67 | [Honest mail gave way to a flood](bugs/honest-mail-gave-way-to-a-flood.md) |
 | P68 | [A resumed machine denied on an old head](bugs/a-resumed-machine-denied-on-an-old-head.md) |
 | R1 | [One lying authority of four stopped every version](bugs/hidden-lock-stopped-every-version.md) |
@@ -691,7 +693,6 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | R13 | [One lying authority could give a newcomer a false roster](bugs/one-authority-gave-a-false-roster.md) |
 | R14 | [One lying authority chose a newcomer's address](bugs/one-authority-chose-the-address.md) |
 | R18 | [A liar kept a dropped peer from returning](bugs/copied-keys-kept-a-peer-out.md) |
-| R19 | [A `move` that was stopped was made anyway](bugs/a-stopped-move-was-made.md) |
 | R20 | [A peer that joined offline was dropped while it ran](bugs/an-offline-joiner-was-dropped.md) |
 | R21, D8 | [Damaged or half-made folders that giving the command again did not mend](bugs/folders-that-no-command-mends.md) |
 | R22 | [Chosen thresholds were forgotten](bugs/chosen-thresholds-were-forgotten.md) |
@@ -724,7 +725,6 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | R93 | [Each vote waited for the disk four or six times, and slow disks made no version](bugs/each-vote-waited-for-the-disk-six-times.md) |
 | R94 | [Authorities that were restored with no votes vouched for each other](bugs/authorities-restored-with-no-votes-vouched-for-each-other.md) |
 | R96, R98 | [Two kills in a row made an authority take itself for a copy](bugs/two-kills-made-an-authority-seem-a-copy.md) |
-| R97 | [Setting its modes or its owner again makes an authority's folder seem a copy](bugs/setting-modes-again-makes-an-authority-seem-a-copy.md) |
 | R111 | [An exodus took two versions to drop](bugs/an-exodus-took-two-versions.md) |
 | S2 | [A stranded holder's saved report was never counted](bugs/a-stranded-holder-was-never-counted.md) |
 | S3, P6 | [Holders did not meet when a home failed](bugs/holders-did-not-meet-when-a-home-failed.md) |

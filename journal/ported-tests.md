@@ -168,3 +168,16 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | every other test that has changed since 32c8f12 | as named | They gain cases, or follow new names and signatures | read: yes. None that passed has been marked as a known bug, and no mark has been widened |
 | `list.TestAnEntryThatExpiresWhileHeldIsAmongTheChanges` | the memory meets an entry that lapses while held | `TestWhatLapsesWhileHeldIsRememberedButShownToNoClient` wants that of the changes that the memory reads, without the drop that it ignored. Clients must now get neither | read: yes |
 | `TestAFullMachineStaysCurrent` | no more than a twentieth stale while counts are in time | It failed with 5.3%, of which four fifths came during the audit's own restarts and cuts. It now judges the watch alone, as the checker does, with the same shares | read: yes. It no longer sees a slow recovery from the audit, and its half for counts that are behind has no cases |
+| `window.TestAReportCountsOnceUntilItsWindowEnds` | an expired report leaves the disk | That was the cause of Y40. It must now be gone 37 epochs after the next version | read: it was **weaker,** since nothing bounded the disk where no version comes. `TestAnExpiredReportLeavesTheDiskThoughNoVersionIsMade` now does |
+| `peer.TestOnlyAStarvedPeersTickGoesBeforeMoreMail`, `api.TestMailWaitsForAStarvedPeersTicksButNotForEver`; the simulator's `Deliver` | a starved node makes mail wait for its ticks | Removed with that rule, which was U25 | read: they stated only the rule, and the simulator still does as the API. That a starved node recovers is left to the simulations of overload, which are unchanged |
+| the end of `api.TestAHeldListingDoesNotHideThatAnItemWasPopular` | the memory gives no held entry away | It put a held entry's note in the memory itself. `remember.TestAFetchBringsNoHeldEntryIntoTheMemory` wants none to get there | read: yes, for an entry that is held when a fetch begins. Lookups have no guard of their own any more |
+| `e2e.TestAFollowerServesTheListThroughChangesAndFaults` | a follower saves nothing | It demanded `unsampled`, and now no `state` | read: yes. The promises keep that word for a report outside the sample |
+| `ambush.TestASplitOverAVersionProlongsNoListingThatTheOldSideDenies` (T27) | as named | It ends after epoch 5, and its mark is off. The whole scene is a marked test | read: yes. It failed in epoch 5 before the fix, and the mark allows only epoch 6 |
+| the marked tests of S5 and U15 | reports are stored though memory is tight | Liars go on flooding, and S5's holders are not among them | read: stricter. Two attempts passed the old ones, but also broke a test that is unchanged |
+| the marked tests of F42, F50, F57, U3, Y40, Y62 and Y69 | as named | Their marks are off. F50's milter has its folder, and F57's Exim runs its queue. H16's is only renamed | read: yes, and F57's now wants the true header. A milter with no folder still keeps only 4,096 messages |
+| `ambush.TestFoundersWithCopiedFoldersCatchUpThoughTwoNeverStart` | as named | Removed with the rule that caused J91. No release had either | read: it demanded that bug. The case is open again, as J44 |
+| the full stores in `window`'s `growth_test.go` and `fill` | a report with no room | They follow the new pool | read: yes; the assertions are the same |
+| the promise check's `agrees`, `remembered` and `doubts` | no denial of what is shown; a listing is remembered; an answer owns up to its doubts | A node of the last release has that one's 21 s. A `stale` lookup owes no memory of what was only `reported`. An item is held if the feed soon first shows it, or if it has enough holders and the node is cut off | read: each is **easier,** but demanded more than the manual. Only the first excuses a verdict, and none of this release's. `stale` still wants a node that is cut off to give none after 5 s |
+| the finders' scripts for H11 and H16 | no low count after lost disks | They ended undecided unless a tally was current. It may now stay stale for 90 s. H11's must then be right once the fifth is back; in H16, another item's must be | read: yes for wrong answers, and the controls still need a current tally. H16's now passes though the report is in no tally, which is open |
+| those for B5, B6, B8, O2, O15 and O16 | as in their bugs' files | Their set-ups follow today's rules | read: yes, and B5's is stricter. O16's has the operator's word, as `loseHalf` has |
+| that for U9 | a third cannot make an item popular after an upgrade | It first waits for a version | read: **weaker.** The original still fails, in the epochs before that version |

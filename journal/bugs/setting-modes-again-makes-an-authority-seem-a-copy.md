@@ -18,7 +18,7 @@ We tried to excuse it while the memo matches. `TestNewModesAndNewSettingsMakeNoC
 
 **Found by** a tester of the fix for R90.
 
-## A member had the same fault (U36)
+## A member had the same fault (U48, once part of U36)
 
 **Found by** a model that tested the fixes, in the code. Where there is no memo, as after a reboot, `chown -R` left a member's mark just as a backup does that was copied over it with `cp -p`.
 

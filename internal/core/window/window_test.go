@@ -10,12 +10,23 @@ import (
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
 var item = rulestest.Item(1)
+
+func TestAnExpiredReportLeavesTheDiskThoughNoVersionIsMade(t *testing.T) {
+	const reach = 10
+	w := newTown(t, 5, reach)
+	w.file(w.net.Report(item, 1, 1))
+	w.passEpochs(reach + rules.MaxLate + carryEpochs + keptEpochs)
+	if w.restartAll(); w.kept() != 0 {
+		t.Errorf("%d reports outlast their last proof on the disk", w.kept())
+	}
+}
 
 func TestAReportCountsOnceUntilItsWindowEnds(t *testing.T) {
 	w := newTown(t, 7, 50)

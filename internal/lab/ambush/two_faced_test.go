@@ -191,7 +191,7 @@ func floodSomeCommittees(t *testing.T, lyingRanks int) (a *world, rest []roster.
 
 // Honest jurors are no majority. The liars mail junk to a campaign's four holders, and vote for all but the campaign.
 func TestAStalledJuryDoesNotHaveAnItemOfLoudHoldersDenied(t *testing.T) {
-	if knownbug.Open(t, "U7", `past its deadline the peers say map\[not_popular`) {
+	if knownbug.Open(t, "U47", `past its deadline the peers say map\[not_popular`) {
 		return
 	}
 	a := newArena(t, 12, 20*time.Second, func(s *roster.Sizes) { s.PlannedListings = 1 })

@@ -156,7 +156,7 @@ func TestAfterAStopANewOwnerIsToldFromABackup(t *testing.T) {
 
 // A power cut leaves neither a memo nor a seal, and nor does a release that kept none.
 func TestANewOwnerIsNoRestoreThoughThereIsNoMemo(t *testing.T) {
-	if knownbug.Open(t, "U36", `it is taken for a backup`) {
+	if knownbug.Open(t, "U48", `it is taken for a backup`) {
 		return
 	}
 	t.Setenv(disk.MemoDirVariable, t.TempDir())
