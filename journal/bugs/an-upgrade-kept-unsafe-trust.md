@@ -14,3 +14,4 @@
 
 **The finder's script** still exits 1, since it claims within seconds of the upgrade. It exits 0 if it first waits for that version.
 A node could go by the safe trust from its own upgrade. But it cannot tell these networks from the lab's of 32c8f12, or any other that chose to trust both, and would demote their earlier listings. Nodes and `verify` would also disagree, as only a version has a date that all know.
+So that gap is open: `TestAThirdMakeNothingPopularJustAfterTheUpgrade` is expected to fail.
