@@ -12,6 +12,8 @@ Each user writes a memo of the same name, and the latest counts. Otherwise the f
 
 **A wrong guess.** We first took a mark that lags for a reboot. The scene still failed, since a committee that has all been rebooted waits for five epochs. But the memo shows that nothing is lost, so it is a mere crash.
 
+**Attacked.** A model that read the fix saw that the memo's name now outlasts a reboot, so another user could take it for good. A node that cannot open its memo now draws a new name (`TestAMemoWhoseNameIsTakenGetsAnother`).
+
 **Cost.** The memo takes a page of memory and a descriptor, and other users can read the lengths of the log's files in it.
 
 **Tests.** `TestAMarkThatLagsItsMemoIsNoRestoreIfTheLogIsWhole` and `TestAFolderThatMovesToAnotherUserIsNoBackupUntilItHasRunThere`, in `internal/node/mark`; and the scene `blackouts`.

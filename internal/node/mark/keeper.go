@@ -70,7 +70,11 @@ func (k *Keeper) note(lengths map[uint64]int64, present uint64, seal uint32) err
 				return err
 			}
 		}
-		k.memo = cmp.Or(c.Memo, memo(rand.Text()[:16]))
+		fresh := memo(rand.Text()[:16])
+		k.memo = cmp.Or(c.Memo, fresh)
+		if k.memoFile = k.memo.keep(); k.memoFile == nil { // Another user may have taken its name since a reboot.
+			k.memo = fresh
+		}
 	}
 	if k.memoFile == nil {
 		k.memoFile = k.memo.keep()

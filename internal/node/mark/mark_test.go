@@ -127,6 +127,21 @@ func moveToAnotherUser(t *testing.T, also string) {
 	}
 }
 
+// After a reboot, anybody can make a file with the name that the memo had.
+func TestAMemoWhoseNameIsTakenGetsAnother(t *testing.T) {
+	memos := t.TempDir()
+	t.Setenv(disk.MemoDirVariable, memos)
+	dir, log := t.TempDir(), lengths{5: 100}
+	before, after := mark.Keeper{Dir: dir}, mark.Keeper{Dir: dir}
+	take := exec.Command("sh", "-c", `for name in "$0"/*; do rm "$name" && mkdir "$name"; done`, memos)
+	if err := errors.Join(before.Note(log, 6), before.Close(), take.Run(), after.Note(log, 6), after.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if got := mark.Check(dir, log); got != mark.Unknown {
+		t.Errorf("after a mere restart it found %d", got)
+	}
+}
+
 // The node runs twice, and is backed up after its first run and at the end of its second. Then its machine is rebooted.
 func TestAfterAStopANewOwnerIsToldFromABackup(t *testing.T) {
 	for command, want := range map[string]mark.Finding{
