@@ -59,10 +59,16 @@ func (k *Keeper) judgeAbsence(mates []*partner) (filled, lost bool) {
 		return true, false
 	}
 	level := lo.Filter(mates, func(p *partner, _ int) bool { return k.isLevel(p) })
-	intact := lo.CountBy(level, func(p *partner) bool { return p.word&(hasPast|firstStart) != 0 })
+	intact := lo.CountBy(level, func(p *partner) bool { return p.word&(hasPast|firstStart) != 0 || k.mayBeNew(p) })
 	majority := k.seat.Rules.Layout.Majority(k.seat.Committee())
 	filled = len(mates)-intact < majority || lo.SomeBy(level, (*partner).bearsPast)
 	return filled, !filled && len(level)-intact >= majority
+}
+
+// mayBeNew says whether a partner has joined with this version, which the keeper has yet to see at work. A copied folder shows no first start.
+func (k *Keeper) mayBeNew(p *partner) bool {
+	v := k.seat.Rules
+	return v.Previous != nil && p.id >= v.Previous.NextID && k.levelIn <= v.Roster.FromEpoch+1
 }
 
 func (p *partner) bearsPast() bool { return p.word&(hasPast|isCaughtUp) == hasPast|isCaughtUp }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -55,5 +57,31 @@ func TestTalliesOutlastAMoveOfMostOfACommittee(t *testing.T) {
 	w.restart(moved...)
 	if w.run(8 * w.Genesis.Epoch); !w.tally(4, item, w.epoch()).Majority {
 		t.Error("nothing is lost, and the tally is stale")
+	}
+}
+
+// A version adds six to five. They start some epochs into it, from copied folders, which show no first start.
+func TestLateNewcomersWithCopiedFoldersAreNoSignOfALoss(t *testing.T) {
+	w := newTown(t, 5, 10*time.Second, withAnHour)
+	item := w.item(evidence.Stamp)
+	w.save(item, 0, 1)
+	var keys []*sig.PrivateKey
+	next := w.Next(4, func(d *roster.Draft) {
+		for i := range byte(6) {
+			key := sig.FromSeed([32]byte{1, i})
+			d.Join(key.Public(), w.Version.Network.VoteKey(key), "new.invalid:7400")
+			keys = append(keys, key)
+		}
+	})
+	w.giveAll(next.Roster)
+	w.runIntoEpoch(9)
+	for _, key := range keys {
+		id := w.add(key, w.Roster, next.Roster)
+		w.peers[id].booted = true
+		w.restart(id)
+	}
+	w.run(8 * w.Genesis.Epoch)
+	if got := w.tally(0, item, w.epoch()); !got.Majority || got.Count != 2 {
+		t.Errorf("%d members sign, and the count is %d", len(got.Tallies), got.Count)
 	}
 }
