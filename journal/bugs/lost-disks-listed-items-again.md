@@ -21,4 +21,4 @@ Our first fix changed only debts, and the test then listed the item again while 
 
 **What remains** is as [the juror's page](../../docs/protocol-juror.md#late-proofs) says: once most jurors have lost their disks, a true, lapsed item can be listed once more. A renewal can do that too, through a member that was away for the whole listing, or has restarted again since it lost its disk.
 
-**Tests.** `TestOldDisksRepeatNoListingThatTheRestStillShow` and `TestALostDiskRepeatsNoListingForARenewal` (internal/lab/ambush).
+**Tests.** `TestOldDisksRepeatNoListingThatTheRestStillShow` and `TestALostDiskRepeatsNoListingForARenewal`, and `TestAMemberThatMissedAListingDoesNotRepeatItForARenewal`, which is expected to fail (internal/lab/ambush).

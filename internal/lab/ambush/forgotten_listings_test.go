@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -63,5 +64,22 @@ func wipeAfterARenewal(t *testing.T, epoch uint64) {
 	w.restart(0)
 	w.runInto(epoch, time.Second)
 	w.wipe(5)
+	w.wantNoEntryAfter(3, item, 6)
+}
+
+// The holder's report has reached its committee. It goes down with no receipt, and misses the whole listing.
+func TestAMemberThatMissedAListingDoesNotRepeatItForARenewal(t *testing.T) {
+	if knownbug.Open(t, "Y90", `it is listed again`) {
+		return
+	}
+	w := newTown(t, 7, 10*time.Second, withAnHour)
+	w.runInto(2, time.Second)
+	item, lost := w.item(evidence.Stamp), w.Drop(scene.Receipts|scene.Signatures|scene.Updates|scene.Votes, scene.To(0))
+	w.deliver(item, 0, 1, 2, 3)
+	w.wantListed(item, 6, 4)
+	w.kill(0)
+	lost.Lift()
+	w.runInto(8, time.Second)
+	w.restart(0)
 	w.wantNoEntryAfter(3, item, 6)
 }
