@@ -201,6 +201,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | Y63, Y65 | [A new majority waits for the old one](bugs/a-new-majority-waits-for-the-old-one.md) |
 | Y64 | [A node that caught up skipped the lease](bugs/a-node-that-caught-up-skipped-the-lease.md) |
 | P12, L130 e, U3 | [Full machines forgot reports before the rest had come](bugs/full-machines-forgot-reports-before-the-rest-came.md) |
+| U13 | [A member can learn who had a message that it can guess](bugs/a-member-can-learn-who-had-a-message.md) |
 | U7 | [Liars gave a node heads that left a listing out](bugs/liars-gave-heads-that-left-a-listing-out.md) |
 | U12 | [Old keys keep some power](bugs/old-keys-keep-some-power.md) |
 | J44 | [Slow reboots leave tallies stale while a member is away](bugs/slow-reboots-leave-tallies-stale.md) |
@@ -291,6 +292,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | J63 | [A late version voids certificates of heads and clearings](bugs/a-late-version-voids-heads-and-clearings.md) |
 | | [An announcement that was never served kept a node stale](bugs/an-unserved-announcement-kept-a-node-stale.md) |
 | F78 | [The milter deleted waiting mail before the node had synced it](bugs/the-milter-deleted-mail-before-the-node-had-synced-it.md) |
+| M170 | [Postfix rewrote a reply address, and with it a report's key](bugs/postfix-rewrote-a-reply-address.md) |
 | U13 | [Votes were not signed in constant time](bugs/votes-were-not-signed-in-constant-time.md) |
 | F89 | [A failed `senders add` stayed in force](bugs/a-failed-edit-of-senders-stayed-in-force.md) |
 | F94 | [`watch --since` forgot which copies had been exempt](bugs/watch-forgot-which-copies-were-exempt.md) |
@@ -357,7 +359,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | X6 | [A hidden file beside a key stopped a node](bugs/a-hidden-file-beside-a-key-stopped-a-node.md) |
 | J4 | [A node whose disk hung stayed ready](bugs/a-hung-disk-was-ready.md) |
 | V5 | [A late signature could panic a member](bugs/a-late-signature-panicked-a-member.md) |
-| | [A later offer replaces an honest one (V6): open](bugs/a-later-offer-replaces-an-honest-one.md) |
+| | [A later offer replaces an honest one (V6)](bugs/a-later-offer-replaces-an-honest-one.md) |
 | F25, F32 | [A link that `To` repeated was left out of the whole](bugs/a-link-in-to-was-left-out-of-the-whole.md) |
 | | [A local user could borrow another message's header by SMTP](bugs/a-local-user-borrowed-a-header-by-smtp.md) |
 | U4 | [A lost roster dropped saved reports](bugs/a-lost-roster-dropped-saved-reports.md) |
@@ -413,7 +415,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | H8, U44 | [Nine missed versions stranded a member](bugs/nine-missed-versions-stranded-a-member.md) |
 | | [`observe`, `check` and the Go client mishandled batches](bugs/observe-and-check-mishandle-batches.md) |
 | | [Old reports that came after a renewal woke no prover](bugs/old-reports-after-a-renewal-woke-no-prover.md) |
-| | [One `clear` by a busy authority makes every follower stale (C10): open](bugs/one-clear-makes-followers-stale.md) |
+| | [One `clear` by a busy authority makes every follower stale (C10)](bugs/one-clear-makes-followers-stale.md) |
 | V2 | [One host could freeze a follower](bugs/one-host-could-freeze-a-follower.md) |
 | O15 | [One version could replace every member](bugs/one-version-replaced-every-member.md) |
 | F26, F28 | [`Received` lines were misread, or believed of strangers](bugs/received-lines-were-misread.md) |

@@ -27,6 +27,7 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/cluster"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
+	"tallyfold.org/tallyfold/internal/mail/keyset"
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
 )
 
@@ -93,6 +94,14 @@ func (d delivery) keys() (keys []string) {
 
 // A third of the nodes bury every spam and frame wanted mail, while real Postfix relays receive the corpus.
 func TestTheCorpusThroughPostfixWhileAThirdLie(t *testing.T) {
+	h := trace.Header{Nodes: corpusNodes, Liars: corpusLiars, Epoch: 60, Epochs: 1, Popular: 5.0 / corpusNodes, Rare: 2.0 / corpusNodes, Schemes: []string{"claim"}}
+	t.Run("trusting any claims", func(t *testing.T) { testTheCorpus(t, startTrusting, h, client.Popular) })
+	h.Window = h.Sizes().LongestWindow(corpusNodes).Seconds()
+	t.Run("as init founds it", func(t *testing.T) { testTheCorpus(t, startWith, h, client.Reported) })
+}
+
+// testTheCorpus is told what status the liars can give a message by themselves.
+func testTheCorpus(t *testing.T, start func(testing.TB, cluster.Options) network, h trace.Header, framed string) {
 	known, stranger, shared := newOpendkim(t, "club.example"), newOpendkim(t, "startup.example"), newOpendkim(t, "gmail.com")
 	// Neither is framed by the liars. They are only cloned.
 	newcomer, familiar := newOpendkim(t, "weekly.example"), newOpendkim(t, "daily.example")
@@ -119,9 +128,7 @@ func TestTheCorpusThroughPostfixWhileAThirdLie(t *testing.T) {
 		}
 	}
 
-	n := startTrusting(t, cluster.Options{Header: trace.Header{
-		Nodes: corpusNodes, Liars: corpusLiars, Epoch: 60, Epochs: 1, Popular: 5.0 / corpusNodes, Rare: 2.0 / corpusNodes, Schemes: []string{"claim"},
-	}})
+	n := start(t, cluster.Options{Header: h})
 	relays := n.relays(corpusRelays, "--resolver", serveKeys(t, append(throwaway, known, stranger, shared, newcomer, familiar)...))
 	for i := range relays {
 		n.seed(i, known.domain, shared.domain)
@@ -131,11 +138,11 @@ func TestTheCorpusThroughPostfixWhileAThirdLie(t *testing.T) {
 	}
 	n.attack(trace.Bury, ofKind(corpus, corpusSpam), campaigns, lateCopies)
 	n.attack(trace.Frame, wanted, ofKind(corpus, framedHam))
-	n.awaitListed(wanted) // Or it would prove nothing that a known sender's mail is unmarked.
+	n.awaitListed(wanted, framed) // Or it would prove nothing that a known sender's mail is unmarked.
 
 	arrived := deliver(t, relays, slices.Concat(corpus, wanted))
 	deliver(t, relays, campaigns)
-	n.awaitListed(campaigns)
+	n.awaitListed(campaigns, client.Popular)
 	arrived = append(arrived, deliver(t, relays, slices.Concat(lateCopies, newsletters))...)
 	t.Log("\n" + sharesMarked(arrived))
 
@@ -147,6 +154,7 @@ func TestTheCorpusThroughPostfixWhileAThirdLie(t *testing.T) {
 			t.Errorf("%s: a signed message is %s", d.kind, d.status)
 		case (d.kind == clonedStranger || d.kind == relinkedFamiliar) && d.status != client.NotPopular && d.status != client.Stale:
 			t.Errorf("%s: a message is %s", d.kind, d.status)
+		case d.kind == forgedKnown && d.status == framed:
 		case (d.kind == bulkSpam || d.kind == forgedKnown) && !marked && d.status != client.Stale:
 			t.Errorf("%s: a message is %s", d.kind, d.status)
 		case slices.Contains([]string{signedSpam, linkedSpam, clone}, d.kind) && d.status != client.Related && d.status != client.Stale:
@@ -265,14 +273,14 @@ func (n network) attack(name string, mail ...[]delivery) {
 }
 
 // awaitListed waits until every relay's node lists the copy key of each message.
-func (n network) awaitListed(mail []delivery) {
+func (n network) awaitListed(mail []delivery, status string) {
 	n.t.Helper()
 	for _, d := range mail {
 		keys := d.keys()[:1]
 		for i := range corpusRelays {
 			eventually(n.t, func() error {
 				got, err := n.client(i).Lookups(n.t.Context(), keys, "claim")
-				if !slices.ContainsFunc(got.Results, func(r client.Result) bool { return r.Status == client.Popular }) {
+				if !slices.ContainsFunc(got.Results, func(r client.Result) bool { return r.Status == status }) {
 					return fmt.Errorf("%s: node %d says %+v, %v", d.kind, i, got, err)
 				}
 				return nil
@@ -318,9 +326,21 @@ func deliver(t *testing.T, relays []*relay, mail []delivery) []delivery {
 				t.Fatalf("message %d arrived twice, or with the headers %q", number, ours)
 			}
 			arrived[number].status, _, _ = strings.Cut(ours[0][1], ";")
+			if err := hasItsKeys([]byte(text)); err != nil {
+				t.Errorf("message %d, with %q: %v", number, ours[0][1], err)
+			}
 		}
 	}
 	return arrived
+}
+
+// hasItsKeys fails unless `report` and `clear` find in a saved copy the keys that it was scored by.
+func hasItsKeys(text []byte) error {
+	saved, err := keyset.Open(text)
+	if err == nil && saved.Changed() {
+		err = errors.New("it no longer has those keys")
+	}
+	return err
 }
 
 func sendOn(session *smtp.Client, to, text string) error {

@@ -13,7 +13,6 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/cluster"
-	"tallyfold.org/tallyfold/internal/node/home"
 )
 
 func TestMailIsCountedThoughItsNodeIsAwayForEpochs(t *testing.T) {
@@ -40,7 +39,7 @@ func TestAGatewaysMailIsCountedThoughItsNodeIsAwayForEpochs(t *testing.T) {
 	h, spam := header("stamp"), letter("watches.example", 0, pitch)
 	h.Epoch = 10
 	n := startWith(t, cluster.Options{Header: h})
-	gateways := n.relays(threshold, "--source", home.SourceDir(n.Dir()))
+	gateways := n.relays(threshold, "--source", ownSource)
 	must(t, n.Kill(0))
 	for _, g := range gateways {
 		g.expect("reader", spam, `delivered`)

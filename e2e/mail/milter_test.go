@@ -13,7 +13,6 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/lab/cluster"
 	"tallyfold.org/tallyfold/internal/lab/trace"
-	"tallyfold.org/tallyfold/internal/node/home"
 )
 
 const (
@@ -114,7 +113,7 @@ func TestAStampedCampaignIsRejectedAndItsUnsignedCloneFramesNobody(t *testing.T)
 	n := start(t, "stamp")
 	choir, watches := newOpendkim(t, "choir.example"), newOpendkim(t, "watches.example")
 	flags := []string{"--action", "reject", "--resolver", serveKeys(t, choir, watches)}
-	gateways := n.relays(threshold+1, slices.Concat(flags, []string{"--source", home.SourceDir(n.Dir())})...)
+	gateways := n.relays(threshold+1, slices.Concat(flags, []string{"--source", ownSource})...)
 	fresh, keyless := gateways[threshold], n.relay(5, relayOptions{flags: flags})
 
 	// Somebody sends the newsletter's text to every gateway.

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/lab/cluster"
 	"tallyfold.org/tallyfold/internal/lab/cluster/clustertest"
@@ -68,9 +70,7 @@ func withEitherWindow(t *testing.T, epoch float64, test func(*testing.T, trace.H
 // startWith gives a network the trust that `tallyfold init` does.
 func startWith(t testing.TB, o cluster.Options) network {
 	t.Helper()
-	if o.Distrusts = genesis.Anyone; slices.Contains(o.Header.Schemes, "stamp") { // The lab has one source, as after `init --trust one-source`.
-		o.Distrusts = genesis.AnyClaims
-	}
+	o.Distrusts = genesis.Anyone
 	return startTrusting(t, o)
 }
 
@@ -92,6 +92,18 @@ func startTrusting(t testing.TB, o cluster.Options) network {
 func (n network) client(i int) *client.Client { return client.New(n.API(i), nil) }
 
 func (n network) nodeDir(i int) string { return home.NodeDir(n.Dir(), i) }
+
+// ownSource stands for [network.sourceDir] among a relay's flags.
+const ownSource = "$SOURCE"
+
+// sourceDir gives the nodes the three sources in turn.
+func (n network) sourceDir(i int) string {
+	return home.SourceDir(n.Dir()) + []string{"", "-1", "-2"}[i%3]
+}
+
+func (n network) flagsAt(i int, flags []string) []string {
+	return lo.ReplaceAll(flags, ownSource, n.sourceDir(i))
+}
 
 // allow replaces node i's allow list. The node notices within a second.
 func (n network) allow(i int, list string) {

@@ -76,7 +76,7 @@ func (n network) relay(i int, o relayOptions) *relay {
 	if o.unix {
 		r.milterAddress = filepath.Join(openDir(n.t), "milter")
 	}
-	r.milterArgs = append([]string{"milter", "--dir", n.nodeDir(i), "--listen", r.milterAddress, "--timeout", patience.String()}, o.flags...)
+	r.milterArgs = append([]string{"milter", "--dir", n.nodeDir(i), "--listen", r.milterAddress, "--timeout", patience.String()}, n.flagsAt(i, o.flags)...)
 	r.startMilter()
 	r.startPostfix(o)
 	return r

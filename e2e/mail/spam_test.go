@@ -14,14 +14,13 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/node/home"
 )
 
 // denounce has each of these nodes report a message as spam, and returns the key of its whole.
 func (n network) denounce(nodes []int, message string, flags ...string) (key string) {
 	n.t.Helper()
 	for _, i := range nodes {
-		printed := awaitOutput(n.t, ": taken; ", message, "tallyfold", append([]string{"report", "--spam", "--dir", n.nodeDir(i)}, flags...)...)
+		printed := awaitOutput(n.t, ": taken; ", message, "tallyfold", append([]string{"report", "--spam", "--dir", n.nodeDir(i)}, n.flagsAt(i, flags)...)...)
 		_, key, _ = strings.Cut(strings.TrimSpace(printed), "fingerprint=")
 	}
 	return key
@@ -32,7 +31,7 @@ func (n network) listAsSpam(scheme, message string) (key string) {
 	n.t.Helper()
 	var flags []string
 	if scheme == "stamp" {
-		flags = []string{"--source", home.SourceDir(n.Dir())}
+		flags = []string{"--source", ownSource}
 	}
 	key = n.denounce([]int{0, 1, 2, 3}, message, flags...)
 	for i := range peers {
@@ -138,7 +137,7 @@ func TestATrapAJunkFolderAFilterAndAnOperatorTogetherGetSpamRefused(t *testing.T
 	var ports []string
 	for i := range threshold + 1 {
 		ports = append(ports, freeAddress(t))
-		o := byTheGuide(t, "--scan", ports[i], "--action", "reject", "--source", home.SourceDir(n.Dir()))
+		o := byTheGuide(t, "--scan", ports[i], "--action", "reject", "--source", ownSource)
 		relays = append(relays, n.relay(i, withTrap(t, o, program, ports[i])))
 	}
 	fresh := relays[threshold]
@@ -159,7 +158,7 @@ func TestATrapAJunkFolderAFilterAndAnOperatorTogetherGetSpamRefused(t *testing.T
 
 	// As SpamAssassin files it.
 	key := n.denounce([]int{3, 3}, "Content-Type: multipart/mixed; boundary=b\n\n--b\n\n"+news+
-		"--b\nContent-Type: message/rfc822; x-spam-type=original\n\n"+personalised(3)+"--b--\n", "--source", home.SourceDir(n.Dir()))
+		"--b\nContent-Type: message/rfc822; x-spam-type=original\n\n"+personalised(3)+"--b--\n", "--source", ownSource)
 	fresh.expect("reader", personalised(4), marked(client.Popular, "stamp"))
 
 	// The last report waits in Postfix's queue while its node is down.

@@ -9,14 +9,13 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/node/home"
 )
 
 // Each is sent to every gateway until the network lists its traits. The gateways refuse what is marked.
 func TestMailThatIsOnePersonsIsHintedAtMost(t *testing.T) {
 	t.Parallel()
 	n := start(t, "stamp")
-	gateways := n.relays(threshold, "--action", "reject", "--source", home.SourceDir(n.Dir()))
+	gateways := n.relays(threshold, "--action", "reject", "--source", ownSource)
 	for _, mail := range []struct{ sender, fields, body string }{
 		{"", "", "I'm sorry to have to inform you that your message could not be delivered to user%d@a.example."},
 		{"ada@a.example", "Auto-Submitted: auto-replied\n", "I am away until day %d, and will read your letter when I return."},

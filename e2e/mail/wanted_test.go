@@ -23,7 +23,6 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
-	"tallyfold.org/tallyfold/internal/node/home"
 )
 
 // copiesOfEach are enough to list a message, and one more to be marked.
@@ -141,7 +140,7 @@ var (
 )
 
 func gatewaysByTheGuide(t *testing.T, n network, signer opendkimSigner) (gateways []*relay) {
-	o := byTheGuide(t, "--resolver", serveKeys(t, signer), "--source", home.SourceDir(n.Dir()))
+	o := byTheGuide(t, "--resolver", serveKeys(t, signer), "--source", ownSource)
 	for i := range copiesOfEach {
 		gateways = append(gateways, n.relay(i, o))
 	}

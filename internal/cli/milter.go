@@ -70,6 +70,7 @@ Any other milters go between the two: senders are learnt only from mail that get
 And in master.cf, so that it sees every field that a sender may have signed, and requeued mail keeps its score:
 
   smtp     inet  n - y - - smtpd -o cleanup_service_name=inbound -o milter_macro_daemon_name=INBOUND
+    -o local_header_rewrite_clients=
   inbound  unix  n - n - 0 cleanup -o message_drop_headers=
   pickup   unix  n - y 60 1 pickup -o cleanup_service_name=requeued
   requeued unix  n - n - 0 cleanup -o header_checks=$requeued_header_checks

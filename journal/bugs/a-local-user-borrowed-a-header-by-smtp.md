@@ -12,4 +12,7 @@
 
 **Cost.** Unmarked mail whose `From` a content filter rewrites arrives with no header.
 
-**What remains.** With a queue id that the milter does not remember, it keeps whatever header a client on loopback gives it, as it must for a filter after a restart. Only the guide's `header_checks` remove that one.
+**What remains.** With a queue id that the milter does not remember, it keeps whatever header a client on loopback gives it, as it must for a filter after a restart. Only the guide's `header_checks` remove that one (U11).
+To remove it in the milter would take a true score or `allowed` from mail that is in a filter during a restart, which `TestAcceptedMailIsNotJudgedByAMilterThatHasJustStarted` forbids. A signed header would not do, since a filter may change all that could be signed. While the milter is down, none of our code runs.
+
+**Expected to fail:** `TestAClientOnLoopbackCannotForgeAHeaderThoughPostfixHasNoChecks`.

@@ -77,6 +77,12 @@ func (s Saved) asScored(v mailbox.Verdict) Saved {
 	return s
 }
 
+// Changed says that its header names keys which it has in none of its forms.
+func (s Saved) Changed() bool {
+	v := s.Verdict()
+	return isKey(v.Fingerprint) && !s.fits(v)
+}
+
 // Forms returns each text that the message may have come as.
 func (s Saved) Forms() [][]byte {
 	if s.unsure {
@@ -86,8 +92,13 @@ func (s Saved) Forms() [][]byte {
 }
 
 func (s Saved) fits(v mailbox.Verdict) bool {
-	whole, _ := fingerprint.SpamKeys(signedBy("", fingerprint.Read(s.Raw)))
-	return s.has(v.Fingerprint) && strings.HasPrefix(hex.EncodeToString(whole), v.Whole)
+	return s.has(v.Fingerprint) && HasWhole(signedBy("", fingerprint.Read(s.Raw)), v)
+}
+
+// HasWhole is true unless the verdict names another whole than the message's.
+func HasWhole(m client.Message, v mailbox.Verdict) bool {
+	whole, _ := fingerprint.SpamKeys(m)
+	return strings.HasPrefix(hex.EncodeToString(whole), v.Whole)
 }
 
 // isKey says whether a header's fingerprint was made by this recipe.

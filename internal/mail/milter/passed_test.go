@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // arrival is a message at one of a site's servers.
@@ -140,5 +141,16 @@ func TestAClientThatMayBeAStrangerPassesOnOnlyTheVerySameMessage(t *testing.T) {
 				t.Errorf("from %s, with %q added, want judged to be %v", from, more, judged)
 			}
 		}
+	}
+}
+
+func TestAClientOnLoopbackCannotForgeAHeaderThoughPostfixHasNoChecks(t *testing.T) {
+	if knownbug.Open(t, "U11", `X-Tallyfold known`) {
+		return
+	}
+	forged := "X-Tallyfold: known\r\n" + received("mx (Postfix) with ESMTP id MADEUP") + plain
+	address := serve(t, configFor(finding(client.Popular, "claim")))
+	if got := (arrival{client: "127.0.0.1", queueID: "B2", message: forged}).at(t, address); strings.Contains(got, "known") {
+		t.Errorf("it did %q", got)
 	}
 }

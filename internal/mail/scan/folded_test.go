@@ -35,3 +35,14 @@ func TestACopyThatWasFoldedInANumberIsReportedAsItCame(t *testing.T) {
 		}
 	}
 }
+
+func TestAReportSaysThatItsCopyWasChangedAfterTheScan(t *testing.T) {
+	came, _ := keyset.Describe([]byte(plain), "")
+	whole, _ := fingerprint.SpamKeys(came)
+	for added, changed := range map[string]bool{"": false, "Reply-To: woie@mx.relay.example\r\n": true} {
+		saved := fmt.Sprintf("X-Tallyfold: not_popular; whole=%.4x\r\n%s%s", whole, added, plain)
+		if got, err := New(configFor(&trustingNode{})).ReportSpam(t.Context(), strings.NewReader(saved)); strings.Contains(got, "; copy=changed") != changed {
+			t.Errorf("with %q: %q, %v", added, got, err)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
@@ -49,6 +50,9 @@ func (s *Scanner) reportSpam(ctx context.Context, message io.Reader, envelope ht
 		if line = cmp.Or(line, next); next == client.Allowed || next == client.Known {
 			break
 		}
+	}
+	if !slices.ContainsFunc(reports, func(r client.SpamReport) bool { return keyset.HasWhole(r.Message, verdict) }) {
+		line = strings.Replace(line, "; keys=", "; copy=changed; keys=", 1)
 	}
 	return line, nil
 }
