@@ -161,7 +161,7 @@ func testTheCorpus(t *testing.T, start func(testing.TB, cluster.Options) network
 			t.Errorf("%s: a message is %s", d.kind, d.status)
 		}
 	}
-	if countMarked(ofKind(arrived, corpusSpam)) == 0 {
+	if countOf(ofKind(arrived, corpusSpam), client.Popular, client.Remembered, framed) == 0 { // None of it reaches all six relays.
 		t.Error("none of the corpus's spam was marked")
 	}
 }

@@ -7,6 +7,7 @@
 **Cause.** Postfix rewrites the addresses of mail from its own machine. `"woie"q_ewo6443@hotmail.com` became two addresses, one at the relay's own name, and `"peter"@` lost its quotes. The whole covers `Reply-To`.
 
 **Fix.** The guide empties `local_header_rewrite_clients` where strangers' mail comes in or back, and has a filter call `sendmail -G`. `report` says `copy=changed` if a copy has not the whole of its header, whatever changed it.
+With that setting, every saved copy of the 6,046 gave `report` the whole of its header, where it had one (1,100), and gave `clear` the key of its header, but for one bounce that `clear` refuses with its reason.
 
 **Wrong guess.** That Postfix rewrites all that comes by `sendmail`. With `-G` it does not.
 
