@@ -423,6 +423,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | L130 e, U25 | [A holder took its copy too late to count with the others](bugs/a-holder-took-its-copy-too-late.md) |
 | L130 d1 | [An old list held down the pace of the mail that it waited for](bugs/an-old-list-held-the-pace-down.md) |
 | L130 d2 | [A filling window slowed its node](bugs/a-filling-window-slowed-its-node.md) |
+| part of L130 | [The survivors of an outage refused light mail as it ended](bugs/survivors-refused-light-mail.md) |
 | L130 a1 and b | [A late listing ended the wait for its count](bugs/a-late-listing-ended-its-counts-wait.md) |
 | L130 d | [Renewals fed on themselves](bugs/renewals-fed-on-themselves.md) |
 | F20, F35 | [After a new authority, renewing a request ended its clearing](bugs/renewing-a-request-ended-a-clearing.md) |

@@ -6,7 +6,7 @@
 
 **Cause.** Their speed fell by half as the window filled. The collector's share of the CPU grew from 4% to 46%. A node allows garbage by the bytes that have pointers, and a window is very many small records with one pointer each.
 
-**Fix.** With a window, as much garbage may gather as there is live heap, up to 192 MiB. The network was at rest 120 s after the burst, and all 580 later campaigns that were asked for were right.
+**Fix.** With a window, as much garbage may gather as there is live heap, up to 192 MiB. The network was at rest 120 s after the burst, and all 580 later campaigns that were asked for were right. On a busier machine that took 165 s, and 260 of 264 were: two were stale, and two had lapsed.
 
 **A wrong guess.** We had taken 1,400 deliveries a second for all that the core could do.
 

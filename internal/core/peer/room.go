@@ -26,6 +26,8 @@ func (p *Peer) roomFor(keys []uint64, all, waiting int) int {
 		return 0
 	case !p.now.Connected: // It owes no deadline, and takes all that it can keep.
 		return all
+	case p.fromOutage && p.now.Mono < p.cutAt+params.Fresh && p.late.Len()+ahead+all <= params.MailPerSecond: // Its pace is still the outage's.
+		return all
 	case p.cannotWait(ahead + max(all, r.line.Len())):
 		return all
 	case p.owesFirst(false), p.holdsUp(false):

@@ -42,3 +42,24 @@ func TestALittleRefusedMailDoesNotWaitForTheCounts(t *testing.T) {
 		t.Errorf("at a pace of %v, a burst gave %v", w.status(0).Pace, err)
 	}
 }
+
+// A hiccup leaves the survivors of a general outage at the planned pace. Their machines have room when the rest return.
+func TestALightRelayRefusesNothingAsAnOutageEnds(t *testing.T) {
+	w := newTown(t, 7, 10*time.Second)
+	w.run(w.Genesis.Epoch)
+	w.kill(span(3, 7)...)
+	for second := range 60 {
+		if second == 45 {
+			w.restart(span(3, 7)...)
+		}
+		for _, relay := range span(0, 3) {
+			if w.peers[relay].tickEvery = 0; 34 <= second && second < 45 {
+				w.peers[relay].tickEvery = 250 * time.Millisecond
+			}
+			if err := w.offerBatch(relay, 30); err != nil {
+				t.Fatalf("%d s after the outage: %v", second-45, err)
+			}
+		}
+		w.run(time.Second)
+	}
+}
