@@ -13,9 +13,10 @@ const Taken = "taken"
 
 // SpamReport is the body of POST /v1/mail/spam: a message that a user, a trap or a filter has called spam.
 type SpamReport struct {
-	Message   Message `json:"message"`
-	Unchecked bool    `json:"unchecked,omitempty" doc:"The DNS kept a signature from being checked. If the author's domain is known, the answer is 503."`
-	Stamps    []Key   `json:"stamps,omitempty" doc:"A gateway's, for each key that a relay with no stock would report."`
+	Message   Message  `json:"message"`
+	Unchecked bool     `json:"unchecked,omitempty" doc:"The DNS kept a signature from being checked. If the author's domain is known, the answer is 503."`
+	Stamps    []Key    `json:"stamps,omitempty" doc:"A gateway's, for each key that a relay with no stock would report."`
+	OtherForm *Message `json:"other_form,omitempty" doc:"The message as it may have come instead, before or after its long lines were folded. If the allow list has that, nothing is reported."`
 }
 
 // SpamReceipt answers POST /v1/mail/spam.

@@ -279,6 +279,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | C6, E13, F50, F51 | [The milter dropped mail that got no answer](bugs/the-milter-dropped-mail-that-got-no-answer.md) |
 | F88 | [A wrong token lost the milter's mail](bugs/a-wrong-token-emptied-the-milters-folder.md) |
 | F87 | [A kept message's copy was dated late](bugs/a-kept-copy-was-dated-late.md) |
+| J101 | [An allowed message was reported once it was folded](bugs/an-allowed-message-was-reported-once-folded.md) |
 | F86 | [`watch` missed the end of a clearing while it was stopped](bugs/watch-missed-a-clearings-end.md) |
 | U35 | [Four small answers misled](bugs/small-misleading-answers.md) |
 | F84 | [A returning member discarded its milter's mail](bugs/a-returning-member-discarded-kept-mail.md) |

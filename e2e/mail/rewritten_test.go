@@ -43,3 +43,13 @@ func TestMailThatComesBackBySendmailKeepsItsKeys(t *testing.T) {
 		must(t, os.Remove(r.dir+"/data/inbox/piped"))
 	})
 }
+
+func TestAnAllowedMessageIsNotReportedOnceItIsFolded(t *testing.T) {
+	t.Parallel()
+	n := start(t, "claim")
+	line := fmt.Sprintf("Subject: News\n\n%-995stel", strings.Repeat("the choir sings again in the old church beside the river tomorrow evening ", 12))
+	n.allow(0, "fingerprint "+keysOf(t, line+"ephone today\n", "")[0]+"\n")
+	for _, rest := range []string{"ephone today\n", "\n ephone today\n"} {
+		awaitOutput(t, ": allowed", line+rest, "tallyfold", "report", "--spam", "--dir", n.nodeDir(0))
+	}
+}

@@ -122,20 +122,25 @@ func (j *Judge) Denounce(r client.SpamReport, now time.Time) (status string, key
 	case known && r.Unchecked:
 		return client.Unavailable, nil
 	}
-	plan := SpamPlanFor(m, false, &j.Stock)
-	for _, key := range plan.Report {
+	for _, key := range SpamPlanFor(m, false, &j.Stock).Report {
 		if at := slices.IndexFunc(r.Stamps, func(k client.Key) bool { return bytes.Equal(k.Fingerprint, key) }); at >= 0 {
 			keys = append(keys, r.Stamps[at])
 		} else {
 			keys = append(keys, client.Key{Fingerprint: key})
 		}
 	}
-	m.Keys = slices.Concat(m.Keys, keys, asKeys(plan.Own), hintKeys(PlanFor(m, false, &j.Stock), plan))
-	if _, allowed := j.Allowed.List().Match(m); allowed {
+	if j.allows(m) || r.OtherForm != nil && j.allows(*r.OtherForm) {
 		return client.Allowed, nil
 	}
 	if len(keys) == 0 {
 		return client.Uncounted, nil
 	}
 	return client.Taken, keys
+}
+
+func (j *Judge) allows(m client.Message) bool {
+	plan := SpamPlanFor(m, false, &j.Stock)
+	m.Keys = slices.Concat(m.Keys, asKeys(plan.Report, plan.Own), hintKeys(PlanFor(m, false, &j.Stock), plan))
+	_, allowed := j.Allowed.List().Match(m)
+	return allowed
 }

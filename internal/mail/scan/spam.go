@@ -42,7 +42,10 @@ func (s *Scanner) reportSpam(ctx context.Context, message io.Reader, envelope ht
 	ctx, cancel := context.WithTimeout(ctx, spamPatience)
 	defer cancel()
 	var line string
-	for _, report := range reports {
+	for i, report := range reports {
+		if len(reports) == 2 {
+			report.OtherForm = &reports[1-i].Message
+		}
 		next, err := s.deliverSpam(ctx, report, envelope.Values("Client-IP") != nil)
 		if err != nil {
 			return "", err

@@ -27,6 +27,11 @@ func (s *server) reportSpam(r *http.Request) (any, error) {
 	if err := checkMessage(report.Message); err != nil {
 		return nil, err
 	}
+	if report.OtherForm != nil {
+		if err := checkMessage(*report.OtherForm); err != nil {
+			return nil, err
+		}
+	}
 	receipt := client.SpamReceipt{Standing: s.standing()}
 	status, keys := s.local.Mail.Denounce(report, s.dateIn(receipt.Epoch))
 	if status == client.Unavailable {
