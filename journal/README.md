@@ -216,6 +216,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | U130, part of U13 | [A Pyzor digest gives a short code away](bugs/a-digest-gives-a-short-code-away.md) |
 | F49 | [A fingerprint clears no Pyzor digest](bugs/a-fingerprint-clears-no-digest.md) |
 | J84, J90, J92, J93, J94 | [A member that had been away vouched for those that lost their disks](bugs/an-absent-member-vouched-for-lost-disks.md) |
+| J100 | [A roster version hides a loss from members that were away](bugs/a-version-hides-a-loss-from-absent-members.md) |
 | Y41, Y100, Y101 | [A further stamped copy does not list an item again](bugs/a-further-copy-lists-nothing.md) |
 | H16 | [A new roster version hid the loss of reports](bugs/a-new-version-hid-a-loss.md) |
 | F57 | [Exim's cutthrough passes a forged header](bugs/exims-cutthrough-passes-a-forged-header.md) |
