@@ -177,7 +177,7 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | the marked tests of F42, F50, F57, U3, Y40, Y62 and Y69 | as named | Their marks are off. F50's milter has its folder, and F57's Exim runs its queue. H16's is only renamed | read: yes, and F57's now wants the true header. A milter with no folder still keeps only 4,096 messages |
 | `ambush.TestFoundersWithCopiedFoldersCatchUpThoughTwoNeverStart` | as named | Removed with the rule that caused J91. No release had either | read: it demanded that bug. The case is open again, as J44 |
 | the full stores in `window`'s `growth_test.go` and `fill` | a report with no room | They follow the new pool | read: yes; the assertions are the same |
-| the promise check's `agrees`, `remembered` and `doubts` | no denial of what is shown; a listing is remembered; an answer owns up to its doubts | A node of the last release has that one's 21 s. A `stale` lookup owes no memory of what was only `reported`. An item is held if the feed soon first shows it, or if it has enough holders and the node is cut off | read: each is **easier,** but demanded more than the manual. Only the first excuses a verdict, and none of this release's. `stale` still wants a node that is cut off to give none after 5 s |
+| the promise check's `agrees`, `remembered` and `doubts` | no denial of what is shown; a listing is remembered; an answer owns up to its doubts | A node of the last release has that one's 21 s. A `stale` lookup owes no memory of what was only `reported`. An item is held if the feed soon first shows it, or if it has enough holders and the node is cut off | read: each is **easier,** but demanded more than the manual. Only the first excuses a verdict, and none of this release's. The last held for the whole of any cut, and now does for its first 10 s |
 | the finders' scripts for H11 and H16 | no low count after lost disks | They ended undecided unless a tally was current. It may now stay stale for 90 s. H11's must then be right once the fifth is back; in H16, another item's must be | read: yes for wrong answers, and the controls still need a current tally. H16's now passes though the report is in no tally, which is open |
 | those for B5, B6, B8, O2, O15 and O16 | as in their bugs' files | Their set-ups follow today's rules | read: yes, and B5's is stricter. O16's has the operator's word, as `loseHalf` has |
 | that for U9 | a third cannot make an item popular after an upgrade | It first waits for a version | read: **weaker.** The original still fails, in the epochs before that version |

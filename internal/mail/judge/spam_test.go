@@ -221,6 +221,17 @@ func TestAFilterThatGivesOnlyAnOutlineFindsWhatWasStored(t *testing.T) {
 	}
 }
 
+// By that, a report sees which form of a folded copy came.
+func TestMailWithNoScoreIsToldItsWholeToo(t *testing.T) {
+	m := message(campaigned, "")
+	n := denounced(t, m, client.Popular)
+	clear(n.listed)
+	whole, _ := fingerprint.SpamKeys(m)
+	if f, _ := newJudge(t).Judge(n, m, time.Now()); f.Score != 0 || f.Whole != hex.EncodeToString(whole[:wholeBytes]) {
+		t.Errorf("got %+v", f)
+	}
+}
+
 func reportsOutline(t *testing.T, text string) bool {
 	m := message(text, "")
 	outline, _ := fingerprint.OutlineKeys(m)

@@ -31,11 +31,14 @@ func (s *Scanner) RecallNetworks() error {
 	if s.config.StateDir == "" {
 		return nil
 	}
-	text, err := os.ReadFile(s.networksFile())
+	const maxBytes = 1 << 20
+	networks, err := disk.Load(s.networksFile(), maxBytes, func(text []byte) (networks []netip.Prefix, err error) {
+		err = json.Unmarshal(text, &networks)
+		return networks, err
+	})
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 		return nil
-	} else if err != nil {
-		return err
 	}
-	return json.Unmarshal(text, &s.Site.Networks)
+	s.Site.Networks = networks
+	return err
 }
