@@ -34,3 +34,15 @@ The scene's first three forms passed at 32c8f12. Its relays were cut off togethe
 
 A28, P11 and T27 have since got [a lease](the-lease.md). They need a listing to be held back until no node can deny it. A node that gets only heartbeats denies for 7 s (`params.Firm`), so by reading no shorter lease passes the stricter test.
 That is most of promise 1's deadline with epochs of 4 s, and longer than an entry lives with epochs of 2 s. A way round it, untried, is to show a listing at once when every member has announced it. That leaves followers out.
+
+## Among 1,000
+
+The commits took turns on a quiet machine of 32 cores. [The manual](../docs/performance.md#on-one-machine) has the later one's runs. These are those of 32c8f12.
+
+| trace | time to flag, p99 (s) | violations | machine busy (%) |
+|---|--:|---|--:|
+| `siege --nodes 1000 --seed 9621` | 5.8 in the third | 258 `listed`, 1,430 `count`, 667 `stale`; 19 `count`, 6 `stale`; none | 91, 90, 88 |
+| `churn --nodes 1000 --seed 9623` | 31.2, 8.1, 6.1 | 1,608 `listed`, 30 `count`, 444 `stale`; none; none | 92, 87, 87 |
+
+Under `churn` every item was listed in the end, by both. Our command cut the summaries of the failed runs of `siege` short, so we do not know that of them.
+Three runs each of `hostile --nodes 1000 --epochs 4 --seed 9622` all ended at about 41 s, where the first cut comes, probably for want of nftables. By then 30 to 57% of the answers were stale, under both commits.

@@ -14,5 +14,5 @@
 | outside check, seed 90211 (U38) | did not finish: a fault found no committee in a tally, just after restarts. It now asks for up to 10 s |
 | the same again | **failed:** `listed` 31 and `count` 41 of 1,790, `available` 27 of 2,520, `saves` 2, `rate` 6, `takes_mail` 536 of 24,837. Nothing was lost or wrongly denied; `undenied` held in 15,470 cases |
 
-**What is open.** That run had 70 nodes on three cores, where five were once 65 to 85% busy. We did not measure the load, but lists took up to 5 s to come, and a node found itself paused.
+**What is open.** That run had 70 nodes on three cores, where five were once 65 to 85% busy. We did not measure the load, but lists took up to 5 s to come, and a node found itself paused. The same seed [held on seven cores](../promise-check-of-protocol-7.md), with later code.
 The late listings that were printed follow the restart of all nodes. The refusals are the 429 of a full node, and the failures of `rate` a restarted node that still had no epoch.
