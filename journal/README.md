@@ -217,6 +217,9 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | F49 | [A fingerprint clears no Pyzor digest](bugs/a-fingerprint-clears-no-digest.md) |
 | J84, J90, J92, J93, J94 | [A member that had been away vouched for those that lost their disks](bugs/an-absent-member-vouched-for-lost-disks.md) |
 | J100 | [A roster version hides a loss from members that were away](bugs/a-version-hides-a-loss-from-absent-members.md) |
+| J102 | [After a reseed, late newcomers look like lost disks](bugs/late-newcomers-look-like-lost-disks-after-a-reseed.md) |
+| J103 | [After a reseed, a member that was away vouches for its old committee](bugs/an-absent-member-vouches-for-its-old-committee.md) |
+| J104 | [A wiped home signs 0 while its twin is down](bugs/a-wiped-home-signs-while-its-twin-is-down.md) |
 | Y41, Y100, Y101 | [A further stamped copy does not list an item again](bugs/a-further-copy-lists-nothing.md) |
 | H16 | [A new roster version hid the loss of reports](bugs/a-new-version-hid-a-loss.md) |
 | F57 | [Exim's cutthrough passes a forged header](bugs/exims-cutthrough-passes-a-forged-header.md) |

@@ -8,6 +8,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
 // Four of five save a report, and lose their disks. The fifth is in its first run, and was cut off or had yet to start.
@@ -65,6 +66,41 @@ func TestLateNewcomersWithCopiedFoldersAreNoSignOfALoss(t *testing.T) {
 	w := newTown(t, 5, 10*time.Second, withAnHour)
 	item := w.item(evidence.Stamp)
 	w.save(item, 0, 1)
+	next, keys := w.admitSix()
+	w.runIntoEpoch(9)
+	for _, key := range keys {
+		w.addCopied(key, w.Roster, next.Roster)
+	}
+	w.run(8 * w.Genesis.Epoch)
+	if got := w.tally(0, item, w.epoch()); !got.Majority || got.Count != 2 {
+		t.Errorf("%d members sign, and the count is %d", len(got.Tallies), got.Count)
+	}
+}
+
+// Here a reseed begins first, and they start one by one.
+func TestNewcomersThatStartOnlyAfterAReseedAreNoSignOfALoss(t *testing.T) {
+	if knownbug.Open(t, "J102", `: 0 members sign`) {
+		return
+	}
+	w := newTown(t, 5, 10*time.Second, withAnHour)
+	item := w.item(evidence.Stamp)
+	w.save(item, 0, 1)
+	second, keys := w.admitSix()
+	w.runIntoEpoch(9)
+	third := second.Next(12)
+	w.giveAll(third.Roster)
+	w.runIntoEpoch(13)
+	for _, key := range keys {
+		w.addCopied(key, w.Roster, second.Roster, third.Roster)
+		w.run(12 * time.Second)
+	}
+	w.run(8 * w.Genesis.Epoch)
+	if got := w.tally(0, item, w.epoch()); !got.Majority || got.Count != 2 {
+		t.Errorf("%d members sign, and the count is %d", len(got.Tallies), got.Count)
+	}
+}
+
+func (w *world) admitSix() (*rulestest.Network, []*sig.PrivateKey) {
 	var keys []*sig.PrivateKey
 	next := w.Next(4, func(d *roster.Draft) {
 		for i := range byte(6) {
@@ -74,14 +110,11 @@ func TestLateNewcomersWithCopiedFoldersAreNoSignOfALoss(t *testing.T) {
 		}
 	})
 	w.giveAll(next.Roster)
-	w.runIntoEpoch(9)
-	for _, key := range keys {
-		id := w.add(key, w.Roster, next.Roster)
-		w.peers[id].booted = true
-		w.restart(id)
-	}
-	w.run(8 * w.Genesis.Epoch)
-	if got := w.tally(0, item, w.epoch()); !got.Majority || got.Count != 2 {
-		t.Errorf("%d members sign, and the count is %d", len(got.Tallies), got.Count)
-	}
+	return next, keys
+}
+
+func (w *world) addCopied(key *sig.PrivateKey, rosters ...*roster.Roster) {
+	id := w.add(key, rosters...)
+	w.peers[id].booted = true
+	w.restart(id)
 }
