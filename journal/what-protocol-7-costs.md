@@ -43,6 +43,7 @@ The commits took turns on a quiet machine of 32 cores. [The manual](../docs/perf
 |---|--:|---|--:|
 | `siege --nodes 1000 --seed 9621` | 5.8 in the third | 258 `listed`, 1,430 `count`, 667 `stale`; 19 `count`, 6 `stale`; none | 91, 90, 88 |
 | `churn --nodes 1000 --seed 9623` | 31.2, 8.1, 6.1 | 1,608 `listed`, 30 `count`, 444 `stale`; none; none | 92, 87, 87 |
+| `siege --nodes 800 --epochs 2 --seed 9624` | 2.2, 2.2, 3.2 | none | 80, 72, 77 |
 
 Under `churn` every item was listed in the end, by both. Our command cut the summaries of the failed runs of `siege` short, so we do not know that of them.
 Three runs each of `hostile --nodes 1000 --epochs 4 --seed 9622` all ended at about 41 s, where the first cut comes, probably for want of nftables. By then 30 to 57% of the answers were stale, under both commits.
