@@ -190,6 +190,8 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 
 | | Open |
 |---|---|
+| U9 | [After an upgrade, a third of the members could make anything popular](bugs/an-upgrade-kept-unsafe-trust.md) |
+| Y90 | [Members that had lost their disks listed items again](bugs/lost-disks-listed-items-again.md) |
 | U11 | [A forged header passed by `sendmail` or a second port](bugs/a-forged-header-passed-by-other-ports.md) |
 | N27, U29 | [Floods held items up in a large network](bugs/floods-held-items-up-in-a-large-network.md) |
 | L62, U39 | [The test of roster changes asked for a recount before it was due](bugs/a-test-asked-for-a-recount-too-soon.md) |
@@ -279,7 +281,6 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 
 | | Fixed |
 |---|---|
-| Y90 | [Members that had lost their disks listed items again](bugs/lost-disks-listed-items-again.md) |
 | C6, E13, F50, F51 | [The milter dropped mail that got no answer](bugs/the-milter-dropped-mail-that-got-no-answer.md) |
 | F88 | [A wrong token lost the milter's mail](bugs/a-wrong-token-emptied-the-milters-folder.md) |
 | F87 | [A kept message's copy was dated late](bugs/a-kept-copy-was-dated-late.md) |
@@ -393,7 +394,6 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | B6 | [An old ring overwrote newer records](bugs/an-old-ring-overwrote-newer-records.md) |
 | V4 | [An unsigned head let former members' update in](bugs/an-unsigned-head-let-a-forgery-in.md) |
 | O5, O6, U10 | [An upgrade deadlocked the authorities, and made juries narrow unasked](bugs/an-upgrade-deadlocked-the-authorities.md) |
-| U9 | [After an upgrade, a third of the members could make anything popular](bugs/an-upgrade-kept-unsafe-trust.md) |
 | O2 | [A very late version stranded the member that had it, or let it deny a listing](bugs/a-very-late-version-stranded-the-member-that-had-it.md) |
 | J81 | [A stray folder stopped past listings](bugs/a-stray-folder-stopped-past-listings.md) |
 | J80, J83 | [An upgrade in mid-vote deadlocked the authorities](bugs/an-upgrade-in-mid-vote-deadlocked-the-authorities.md) |

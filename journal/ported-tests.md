@@ -187,3 +187,5 @@ commit 958722a has a line here. The last column gives the finding of a second re
 Networks of stamps trusted one source. They now have three, which the relays take in turn, and a test compares their sizes, window and trust with a real `init`'s. Epochs stay shorter than its five minutes.
 
 The corpus ran only where any claims are trusted, with no window. It now also runs as `init` founds a network. There its first run failed the demand that some of the corpus's own spam be marked, since that takes all six relays. So that run accepts `reported`, as it does of what only liars claim. The first run is unchanged.
+
+Read: the first run asks for all that it did. The second is new, and **easier** than the first: it shows none of the corpus's own spam marked. The tests of stamps are stricter.
