@@ -203,6 +203,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | Y63, Y65 | [A new majority waits for the old one](bugs/a-new-majority-waits-for-the-old-one.md) |
 | Y64 | [A node that caught up skipped the lease](bugs/a-node-that-caught-up-skipped-the-lease.md) |
 | P12, L130 e, U3 | [Full machines forgot reports before the rest had come](bugs/full-machines-forgot-reports-before-the-rest-came.md) |
+| U3 | [Members that saw no sign of late mail forgot its other reports](bugs/members-saw-no-sign-of-late-reports.md) |
 | U13 | [A member can learn who had a message that it can guess](bugs/a-member-can-learn-who-had-a-message.md) |
 | U7 | [Liars gave a node heads that left a listing out](bugs/liars-gave-heads-that-left-a-listing-out.md) |
 | U12 | [Old keys keep some power](bugs/old-keys-keep-some-power.md) |

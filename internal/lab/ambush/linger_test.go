@@ -14,6 +14,7 @@ import (
 func TestAReportThatAGeneralPauseHeldUpMeetsThoseThatWereInTime(t *testing.T) {
 	w := newTown(t, 7, 10*time.Second)
 	item := w.item(evidence.Stamp)
+	deaf := w.Drop(scene.To(0), scene.Naming(item))
 	w.save(item, 1, 2, 3)
 	w.run(w.Genesis.Epoch)
 	lost := w.loseReportsOf(0)
@@ -22,6 +23,7 @@ func TestAReportThatAGeneralPauseHeldUpMeetsThoseThatWereInTime(t *testing.T) {
 	w.pause(true, w.Roster.IDs()...)
 	w.run(6 * w.Genesis.Epoch)
 	lost.Lift()
+	deaf.Lift()
 	w.pause(false, w.Roster.IDs()...)
 	w.await("the listing", 6*w.Genesis.Epoch, func() bool { return w.flagged(item, 6) })
 }
