@@ -14,3 +14,23 @@ The pace also rises while nodes refuse, so that they take that backlog at once. 
 **Test.** `TestAListThatWaitsForTheArrearsDoesNotSlowThem` (`internal/lab/ambush`).
 
 **Cost.** A stale network has one sign of strain fewer.
+
+## A bound on that second wave failed
+
+The arrears take 55 to 75 s from the heal, at 350 to 450 reports a second. The script's mail is 480 a second, and it judges what comes from 50 s after the heal. Once the arrears have gone, nodes take about 20,000 deliveries in 15 s, and are stale again.
+
+We had a node whose refusals began in a recovery judge its room by twice what it has lately sent, or by the planned mail if that is more, and not by the pace.
+
+| build, and the run's end | stale nodes of 24, from 165 s on | later campaigns that all holders took | stamps refused for good | exit |
+|---|---|--:|--:|--:|
+| as it is, 170 s | 21 | 26 of 400 | 795 | 1 |
+| bounded, 170 s | 0 | 0 of 400 | 848 | 2 |
+| as it is, 260 s | over half in 10 of 16 samples | 23 of 1,300 | 18,439 | 1 |
+| bounded, 260 s | 7 at most | 0 of 1,300 | 30,871 | 2 |
+
+Each is one run, and the last two shared their clients' core. The waves went, but mail still waited at the relays with the core 60% to 75% busy, and more of it was never counted. A network must not be current only by refusing, so the rule was left out. **The script still fails.**
+No run left a confirmed item of a closed epoch unlisted. The rule was this, at the end of `Peer.capacity`:
+
+    if p.now.Mono < p.refusals.until && p.refusals.since < p.recoversUntil {
+    	pace = min(pace, max(2*sending, float64(p.ownTerm().rules.Roster.Sizes.PlannedMail)))
+    }
