@@ -13,7 +13,7 @@ import (
 
 // catchUp is how a feed gets from a start, or from gaps, to having what its neighbours have.
 type catchUp struct {
-	// floor is the highest epoch that the log had at the start.
+	// floor is the highest epoch that the log had at the start, or that has been the EarlyEpoch.
 	floor uint64
 	// caughtUpIn is the clock's epoch when the list first had no gaps, or 0.
 	caughtUpIn uint64
