@@ -9,8 +9,9 @@ import (
 )
 
 // linger returns the first epoch whose reports the members keep, once those before the oldest have expired.
+// With none to keep, the files need not wait.
 func (p *Peer) linger(oldest uint64) uint64 {
-	if p.ownTerm().keeper != nil || p.now.StoredBytes > params.LingerBytes {
+	if stored := p.storedBytes(); p.ownTerm().keeper != nil || stored == 0 || stored > params.LingerBytes {
 		return oldest
 	}
 	return max(p.calendar.firstStored, rules.Before(oldest, params.LingerEpochs))
