@@ -427,6 +427,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | F26, F28 | [`Received` lines were misread, or believed of strangers](bugs/received-lines-were-misread.md) |
 | W6, H13, G4 | [Renewals beyond a quota were skipped for good](bugs/renewals-beyond-a-quota-were-skipped.md) |
 | L130 e, U25 | [A holder took its copy too late to count with the others](bugs/a-holder-took-its-copy-too-late.md) |
+| L130 e, U3 | [A starting node kept mail waiting for the list](bugs/a-starting-node-kept-mail-waiting-for-the-list.md) |
 | L130 d1 | [An old list held down the pace of the mail that it waited for](bugs/an-old-list-held-the-pace-down.md) |
 | L130 d2 | [A filling window slowed its node](bugs/a-filling-window-slowed-its-node.md) |
 | part of L130 | [The survivors of an outage refused light mail as it ended](bugs/survivors-refused-light-mail.md) |

@@ -25,12 +25,4 @@ To confirm mail before having an epoch, with no refusals at all, listed everythi
 
 **Cost.** Such mail may be confirmed though it will be late. Full machines are then stale for longer, where they had left it uncounted.
 
-## Traced again
-
-Four more runs never listed 37, 45, 51 and 90 items, and one with no outage none. We read the first 24 items of each of the last two.
-
-We had blamed 429s. But each of the 48 had a restarted holder that took its copy two epochs after an honest holder that it needed, and that node had answered no 429 by then. It had answered 503, for want of an epoch, until 4 to 5 s after the first restart and 11 to 16 s after the second. A backlog then took it 5 s or much more to read.
-The epoch in which those copies would still have counted ends 6 s and 15 s after the restarts.
-
-So no confirmed report of those items is dropped, and no rule of refusal helps. A proof cannot join stamps that are two epochs apart without a change of the protocol. A node that confirms mail before it has heard a new update may give an epoch that goes back.
-What is left is a start that is several times quicker on a thirty-sixth of a core, or a window, which `init` gives up to 1,024 members. We did not try the first. **The script still fails.**
+[A later fix](a-starting-node-kept-mail-waiting-for-the-list.md) confirms that mail sooner.

@@ -13,6 +13,8 @@
 
 **A wrong guess.** [The earlier fix](full-machines-forgot-reports-before-the-rest-came.md) took it that a member can tell when others' mail is late.
 
+We first kept the files even of a member with no reports, and `TestTicksGoOnWhileAnOldFileIsBeingDeleted` waited in vain. Mending that showed that **the bound of 192 MiB had never worked**: it read a figure that is 0 until later in each tick. The bytes are now summed on the spot. The tests below fail if that gives 0, but none reaches the bound.
+
 **Tests.** `TestAReportThatAGeneralPauseHeldUpMeetsThoseThatWereInTime`, `TestAVeryLateReportOfWhichMembersSawNoSignMeetsThoseThatWereInTime` (`internal/lab/ambush`). `TestOldReportsListNoItemAgainAfterAGeneralRestart` guards against repeats.
 
 **Cost.** A calm member with no window keeps up to four times the reports, in memory and in its log, and reads them as it starts.
