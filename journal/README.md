@@ -96,6 +96,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [many-runs](many-runs.md) | what 200, 1,000 and 5,000 real processes and a third soak found |
 | [three-sites](three-sites.md) | this protocol on many machines, with loss of power, of disks and of a site |
 | [roster-change](roster-change.md) | what a roster change and a restart cost, filing mail ahead of a version, and handing over only the rest |
+| [judging-absences](judging-absences.md) | a rule for who has the past, and why it was undone |
 | [promise-check-of-protocol-7](promise-check-of-protocol-7.md), [promise-check-of-protocol-6](promise-check-of-protocol-6.md), [promise-check-to-958722a](promise-check-to-958722a.md) | every run of the checks from outside, and what each found |
 | [two-unexplained-failures](two-unexplained-failures.md) | a small jury that liars held, and a scene whose cores were full |
 | [what-checks-each-promise](what-checks-each-promise.md) | the promises beside their tests |
@@ -194,6 +195,9 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | Y90 | [Members that had lost their disks listed items again](bugs/lost-disks-listed-items-again.md) |
 | U11 | [A forged header passed by `sendmail` or a second port](bugs/a-forged-header-passed-by-other-ports.md) |
 | N27, U29 | [Floods held items up in a large network](bugs/floods-held-items-up-in-a-large-network.md) |
+| Y110 | [A list that has just caught up lacks an entry](bugs/a-caught-up-list-lacks-a-recounted-entry.md) |
+| J111 | [Claims under a member's earlier key list nothing](bugs/claims-under-an-earlier-key-list-nothing.md) |
+| U3 | [Members that saw no sign of late mail forgot its other reports](bugs/members-saw-no-sign-of-late-reports.md) |
 | L62, U39 | [The test of roster changes asked for a recount before it was due](bugs/a-test-asked-for-a-recount-too-soon.md) |
 | U38, U39 | [The outside checks did not know the lease](bugs/the-outside-checks-did-not-know-the-lease.md) |
 | P66 | [Empty disks vouched for each other's clearings](bugs/empty-disks-vouched-for-each-others-clearings.md) |
@@ -203,7 +207,6 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | Y63, Y65 | [A new majority waits for the old one](bugs/a-new-majority-waits-for-the-old-one.md) |
 | Y64 | [A node that caught up skipped the lease](bugs/a-node-that-caught-up-skipped-the-lease.md) |
 | P12, L130 e, U3 | [Full machines forgot reports before the rest had come](bugs/full-machines-forgot-reports-before-the-rest-came.md) |
-| U3 | [Members that saw no sign of late mail forgot its other reports](bugs/members-saw-no-sign-of-late-reports.md) |
 | U13 | [A member can learn who had a message that it can guess](bugs/a-member-can-learn-who-had-a-message.md) |
 | U7 | [Liars gave a node heads that left a listing out](bugs/liars-gave-heads-that-left-a-listing-out.md) |
 | U12 | [Old keys keep some power](bugs/old-keys-keep-some-power.md) |
@@ -286,6 +289,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | F88 | [A wrong token lost the milter's mail](bugs/a-wrong-token-emptied-the-milters-folder.md) |
 | F87 | [A kept message's copy was dated late](bugs/a-kept-copy-was-dated-late.md) |
 | J101 | [An allowed message was reported once it was folded](bugs/an-allowed-message-was-reported-once-folded.md) |
+| J110 | [The advice for mixed logs named no folder](bugs/the-advice-for-mixed-logs-named-no-folder.md) |
 | F86 | [`watch` missed the end of a clearing while it was stopped](bugs/watch-missed-a-clearings-end.md) |
 | U35 | [Four small answers misled](bugs/small-misleading-answers.md) |
 | F84 | [A returning member discarded its milter's mail](bugs/a-returning-member-discarded-kept-mail.md) |

@@ -1,6 +1,6 @@
 # A roster version hides a loss from members that were away (J100)
 
-**Fixed where a member is dropped:** `window.TestAVersionThatDropsASignerHidesNoLossFromThoseWhoWereAway`. On real processes it still shows where one is admitted.
+**Open.** `window.TestAVersionThatDropsASignerHidesNoLossFromThoseWhoWereAway` is expected to fail.
 
 **Found by** a model that tested the fix of [J84](an-absent-member-vouched-for-lost-disks.md) on real processes, and had not written it.
 
@@ -8,6 +8,6 @@
 
 **Cause, by reading.** `judgeAbsence` asks whether a majority of the present committee have lost their disks. The report was saved by a majority of an earlier one.
 
-**Fix** (`window/absence.go`). The log notes the last epoch in which the peer was caught up. A keeper judges its absence against every committee that has been at work since, as far as the chain of eight versions goes. Members that have left count as missing, but only if another is missing too. Otherwise dropping dead members would leave tallies stale for a window.
+**No fix was tried.** A keeper could judge its absence against each committee in which it has sat since it was last level. But if members that have left count as lost, a plain departure may leave tallies stale for a window, as in J93 and J94.
 
-**Cost.** If all were away over a version, and those that it dropped are a majority with those that are silent, the rest wait for the silent ones.
+[A new rule for absences](../judging-absences.md) was tried, and undone.

@@ -1,6 +1,6 @@
 # A wiped home signs 0 while its twin is down (J104)
 
-**Fixed.** `window.TestAWipedHomeSignsNoLowCountWhileItsTwinIsDown` shows it.
+**Open.** `window.TestAWipedHomeSignsNoLowCountWhileItsTwinIsDown` is expected to fail.
 
 **Found by** a model that tested the fixes for [absent keepers](an-absent-member-vouched-for-lost-disks.md) on real processes, and had not written them.
 
@@ -8,6 +8,6 @@
 
 **Cause, by reading.** `HasAll` takes a partner in the twin that has never answered (`p.run == 0`) to have given the reports back, since mates have other partners. Here all of those are down too.
 
-**Fix.** A keeper that lacks the past signs only once it has taken all from a partner in the twin that vouched for the past. On real processes no member now signs 0.
+**No fix was tried.** A keeper could need a partner in the twin with which it, or a mate, has been level.
 
-**Cost.** After a whole home is wiped, a member whose own partner in the twin is silent signs nothing of that twin's items, though its mates may have refilled it.
+[A new rule for absences](../judging-absences.md) was tried, and undone.

@@ -20,9 +20,10 @@ Our runs had missed it, since they restarted every member first. Both of that mo
 
 **Moves (J93).** The same model showed the cost in plain use. Three of five are moved at once, and tallies stay stale for a week, where the release before answered in seconds.
 The two that stay see most of their committee go, and come back as copies. A cut followed by a restore looks the same, and there a count would be wrong. Links that were closed show nothing either, since a cut in one direction closes them too. So the fix stays.
-A verdict that can be revised does not help, since no member is left that could revise it. Nor does a note of a clean stop in the copies: their originals may have run again behind the cut.
 
 **Newcomers (J94).** That model also grew a network from five to eleven, with newcomers that started late from copied folders. Those show no first start, so the five took them for a majority that had lost its disks, and tallies were stale for a week.
-A version's newcomers now count as having lost nothing, until the member has been level with its committee after that version's first two epochs. So J84 remains for a member that has been away since then, if the loss is a majority only with those newcomers (H16). [J102](late-newcomers-look-like-lost-disks-after-a-reseed.md) has since replaced that rule.
+A version's newcomers now count as having lost nothing, until the member has been level with its committee after that version's first two epochs. So J84 remains for a member that has been away since then, if the loss is a majority only with those newcomers (H16).
 
 **Tests.** `TestLateNewcomersWithCopiedFoldersAreNoSignOfALoss`, `TestAFounderVouchesForNothingThatItMissed`, and `TestTalliesOutlastAMoveOfMostOfACommittee`, which is expected to fail (internal/lab/ambush). `TestAKeeperThatWasAwayVouchesForNothingThatItMissed` (internal/core/window).
+
+[A new rule for absences](../judging-absences.md) was tried, and undone.

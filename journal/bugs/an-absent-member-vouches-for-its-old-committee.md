@@ -1,6 +1,6 @@
 # After a reseed, a member that was away vouches for its old committee (J103)
 
-**Fixed.** `window.TestAKeeperThatWasAwayDoesNotVouchForItsOldCommitteeAfterAReseed` shows it.
+**Open.** `window.TestAKeeperThatWasAwayDoesNotVouchForItsOldCommitteeAfterAReseed` is expected to fail.
 
 **Found by** a model that tested the fixes for [absent keepers](an-absent-member-vouched-for-lost-disks.md) on real processes, and had not written them.
 
@@ -8,12 +8,6 @@
 
 **Cause, by reading.** `judgeAbsence` looks only at the mates of the version in force, and one of those has its past. So `hasEldersPast` is true for the member that was away. It strikes its old committee off the unheard elders, and its partners take its word in `hearPartner`. But it never had what that committee saved meanwhile.
 
-**Fix** (`window/absence.go`). The log notes the last epoch in which the peer was caught up. One that missed the end of the last version does not tell partners that it has caught up, and an elder is heard only from one that does.
-That ends once most of the old mates among its partners show that they have the elder's past, or once another member has spoken for the elder. So a committee that was only away is still heard when it returns.
-On real processes, ten of the 60 tallies are now stale, and none is low.
+**No fix was tried.** A member could have its elder's past only if it was level under that version until about its end. That might also close [J100](a-version-hides-a-loss-from-absent-members.md).
 
-**Rejected on paper.** To deny the elder's past to all who missed its end. A network that was down over a reseed would have no tallies for a window.
-
-**Cost.** A number in the log's note. Meanwhile such a member gives no wiped mate the past.
-
-**Its limit, by reading.** A keeper has only some of its old mates as partners. Two that were both away can bear each other out, if they are most of those. No run has shown that.
+[A new rule for absences](../judging-absences.md) was tried, and undone.

@@ -1,6 +1,6 @@
 # After a reseed, late newcomers look like lost disks (J102)
 
-**Fixed.** `ambush.TestNewcomersThatStartOnlyAfterAReseedAreNoSignOfALoss` shows it.
+**Open.** `ambush.TestNewcomersThatStartOnlyAfterAReseedAreNoSignOfALoss` is expected to fail.
 
 **Found by** a model that tested the fixes for [absent keepers](an-absent-member-vouched-for-lost-disks.md) on real processes, and had not written them.
 
@@ -10,8 +10,6 @@
 
 The test starts them 12 s apart. A first draft started them at once, and passed: the five found a loss there too, but the second version's keepers gave them their past back.
 
-**Fix** (`window/absence.go`). The log notes the lowest id of a newcomer that the keeper has never seen with the past. Members from that id on count as having lost nothing, whatever versions have passed, unless a known mate has lost its disk too. On real processes all tallies are now right.
+**No fix was tried.** A keeper could go by whether it has ever been level with that member. Or a folder that may be unused could say so, which would change the protocol.
 
-**A wrong guess.** We first went by the last epoch in which the keeper was caught up. But the second version's keeper moved that on as soon as one newcomer had started, and the third's then found six lost disks.
-
-**Cost.** A number in the log's note. While one newcomer never starts, later ones stay newcomers too (H16). If a known member loses its disk just as a majority of newcomers first start from copies, tallies are stale for a window.
+[A new rule for absences](../judging-absences.md) was tried, and undone.

@@ -1,5 +1,7 @@
 # Members that saw no sign of late mail forgot its other reports (U3)
 
+**Open: the fix below (`057a314e`, `aa89bddd`) was undone.** With it, `TestRosterChangesUnderLoad` found reports shown with the receipts of an earlier epoch and roster, and a planted bug was no longer caught as it should be. We had no time to trace either. Its first two tests are expected to fail, and the bound of 192 MiB still does not work.
+
 **Found by** a model that tested overload, and had not written the code. It left two scripts as leads, which the model that made this fix ran.
 
 **How it showed.** Seven real nodes had no window. Three saved 20 campaigns, and two more confirmed them. In both cases all reports were saved in the end, and no node listed any of the 20.

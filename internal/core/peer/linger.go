@@ -1,7 +1,7 @@
 package peer
 
-// With no window, a report that comes very late finds the others of its epoch gone. A member cannot see
-// which holders have yet to send what they confirmed, so it always keeps its reports for longer.
+// With no window, a report that comes very late finds the others of its epoch gone. Full machines and cuts make reports that late,
+// so members that see either keep theirs for longer.
 
 import (
 	"tallyfold.org/tallyfold/internal/core/params"
@@ -9,10 +9,17 @@ import (
 )
 
 // linger returns the first epoch whose reports the members keep, once those before the oldest have expired.
-// With none to keep, the files need not wait.
 func (p *Peer) linger(oldest uint64) uint64 {
-	if stored := p.storedBytes(); p.ownTerm().keeper != nil || stored == 0 || stored > params.LingerBytes {
+	c := &p.calendar
+	if p.ownTerm().keeper != nil || p.now.Mono >= c.lingersUntil || p.now.StoredBytes > params.LingerBytes {
 		return oldest
 	}
-	return max(p.calendar.firstStored, rules.Before(oldest, params.LingerEpochs))
+	return max(c.firstStored, rules.Before(oldest, params.LingerEpochs))
+}
+
+// noteLateness is called at least once a second.
+func (p *Peer) noteLateness() {
+	if p.now.Pressed || p.late.Len() > 0 || p.survey.Heard < len(p.neighbours()) {
+		p.calendar.lingersUntil = p.now.Mono + p.cfg.Genesis.Epoch
+	}
 }

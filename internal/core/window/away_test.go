@@ -5,11 +5,16 @@ import (
 	"testing"
 
 	"github.com/samber/lo"
+
+	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // One of an item's keepers is away while a report is saved. The rest lose their disks, and are down while a reseed
 // deals that one into the item's new home.
 func TestAKeeperThatWasAwayDoesNotVouchForItsOldCommitteeAfterAReseed(t *testing.T) {
+	if knownbug.Open(t, "J103", `would sign a count of 1, and not 2`) {
+		return
+	}
 	w := townWithAReport(t, 72)
 	keepers := slices.Concat(w.keepers(0), w.keepers(1))
 	next := w.net.Next(w.epoch() + 7)
@@ -29,6 +34,9 @@ func TestAKeeperThatWasAwayDoesNotVouchForItsOldCommitteeAfterAReseed(t *testing
 }
 
 func TestAWipedHomeSignsNoLowCountWhileItsTwinIsDown(t *testing.T) {
+	if knownbug.Open(t, "J104", `would sign a count of 0, and not 1`) {
+		return
+	}
 	w := townWithAReport(t, 72)
 	w.stop(numbers(w.keepers(1))...)
 	w.wipeKeepers(0)

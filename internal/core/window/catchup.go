@@ -37,9 +37,6 @@ func (k *Keeper) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
 	fetched = fetched && (filled || lost) || k.founded(now, mates)
 	expired := waited > time.Duration(k.seat.Rules.Reach()+keptEpochs)*k.seat.EpochLength()
 	if fetched && (awaited == 0 || waited > patience) || expired {
-		if !k.caughtUp {
-			k.caughtUpIn = k.roundIn
-		}
 		k.caughtUp, k.levelIn, k.roundAt, k.roundIn = true, min(max(k.levelIn, k.roundIn), now.Epoch), now.Mono, now.Epoch
 		v, lostIn := k.seat.Rules, min(k.store.lostIn, now.Epoch)
 		if expired {
@@ -55,7 +52,24 @@ func (k *Keeper) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
 	}
 }
 
-func (p *partner) lostNothing() bool { return p.word&(hasPast|firstStart) != 0 }
+// judgeAbsence is for a keeper that has lost nothing itself, but has been away. What a majority saved meanwhile is filled in
+// by a mate that has caught up with its past, or by half of the committee that have theirs. It may be lost if a majority have not.
+func (k *Keeper) judgeAbsence(mates []*partner) (filled, lost bool) {
+	if k.caughtUp || k.store.lostIn != 0 || k.store.seemsNew || k.roundIn < k.seat.Rules.Roster.FromEpoch {
+		return true, false
+	}
+	level := lo.Filter(mates, func(p *partner, _ int) bool { return k.isLevel(p) })
+	intact := lo.CountBy(level, func(p *partner) bool { return p.word&(hasPast|firstStart) != 0 || k.mayBeNew(p) })
+	majority := k.seat.Rules.Layout.Majority(k.seat.Committee())
+	filled = len(mates)-intact < majority || lo.SomeBy(level, (*partner).bearsPast)
+	return filled, !filled && len(level)-intact >= majority
+}
+
+// mayBeNew says whether a partner has joined with this version, which the keeper has yet to see at work. A copied folder shows no first start.
+func (k *Keeper) mayBeNew(p *partner) bool {
+	v := k.seat.Rules
+	return v.Previous != nil && p.id >= v.Previous.NextID && k.levelIn <= v.Roster.FromEpoch+1
+}
 
 func (p *partner) bearsPast() bool { return p.word&(hasPast|isCaughtUp) == hasPast|isCaughtUp }
 
@@ -76,9 +90,7 @@ func (k *Keeper) inheritPast(now role.Moment) {
 		s.MarkWhole()
 	case lo.SomeBy(mates, gave):
 		s.inherit(version, k.believed)
-		k.notePresence(now)
 	case len(others) > 0 && lo.EveryBy(others, gave):
-		k.notePresence(now)
 		theirs := k.poll(others).most(now)
 		if s.inherit(version, theirs); now.Epoch > k.seat.Rules.Roster.FromEpoch { // By now they name the elders that they have not heard.
 			k.hearAllBut(theirs)
@@ -100,7 +112,9 @@ func (k *Keeper) HasAll(item evidence.Item, epoch uint64) bool {
 		return true
 	}
 	twin := int(k.keepersOf(item)[1])
-	return twin != k.seat.Committee() && lo.SomeBy(k.partners, func(p *partner) bool { return p.committee == twin && p.gavePast })
+	return twin != k.seat.Committee() && lo.SomeBy(k.partners, func(p *partner) bool {
+		return p.committee == twin && (p.run == 0 || p.word&hasPast != 0) // If that one is silent, mates have others.
+	})
 }
 
 // LostUntil returns the last epoch in which reports count that the keeper and all its mates may have lost, or 0.
@@ -115,7 +129,7 @@ func (k *Keeper) LostUntil() uint64 {
 func (k *Keeper) CatchUpAnew(now role.Moment) {
 	k.caughtUp, k.behindAt, k.roundAt, k.roundIn = false, now.Mono, now.Mono, now.Epoch
 	for _, p := range k.partners {
-		p.since, p.answered, p.askAt, p.gavePast = 0, p.askedAt, 0, false
+		p.since, p.answered, p.askAt = 0, p.askedAt, 0
 	}
 }
 

@@ -2,7 +2,7 @@ package window
 
 // A roster version gives a committee items that others kept: its elders, the committees of the version before.
 // Silence does not show that one had nothing to hand over. So each counts as lost until it is heard from: until
-// this keeper, or a mate, has taken all from one of its members that vouches for its past.
+// this keeper, or a mate, has taken all from one of its members that still had its past.
 
 import (
 	"maps"
@@ -63,7 +63,7 @@ func (k *Keeper) tendElders(now role.Moment) {
 	if len(e.seats) == 0 {
 		return
 	}
-	if k.hasEldersPast() && s.presentIn >= k.seat.Rules.Roster.FromEpoch {
+	if k.hasEldersPast() {
 		k.hear(e.seats[k.seat.Self], 0)
 	}
 	maps.DeleteFunc(e.unheard, s.isOver)
@@ -102,7 +102,7 @@ func (k *Keeper) hearAllBut(lacking losses) {
 // hearPartner is for one from which the keeper has taken all. Until the version begins, the elders still save reports.
 func (k *Keeper) hearPartner(now role.Moment, p *partner) {
 	switch elder := k.elders.seats[p.id]; {
-	case !p.bearsPast() || now.Epoch < k.seat.Rules.Roster.FromEpoch:
+	case p.word&hasPast == 0 || now.Epoch < k.seat.Rules.Roster.FromEpoch:
 	case k.isMate(p):
 		k.hearAllBut(p.losses)
 	default:
@@ -113,7 +113,7 @@ func (k *Keeper) hearPartner(now role.Moment, p *partner) {
 // isHandingOver says whether an unheard elder has a member at hand, of whose reports the keeper lacks at most the newest.
 func (k *Keeper) isHandingOver(elder loss) bool {
 	return lo.SomeBy(k.partners, func(p *partner) bool {
-		return k.elders.seats[p.id] == elder && p.levelAt > 0 && k.heard(p.id) && p.bearsPast() && p.losses[elder] == 0
+		return k.elders.seats[p.id] == elder && p.levelAt > 0 && k.heard(p.id) && p.word&hasPast != 0 && p.losses[elder] == 0
 	})
 }
 

@@ -12,7 +12,6 @@ import (
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/network/genesis"
-	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -32,9 +31,8 @@ const (
 )
 
 const (
-	// These stand before the fields that either note has in the way of levelIn. The first is for lostIn.
+	// These stand before lostIn, pastFrom, eldersOf and seemsNew, which either note has in the way of levelIn.
 	noVersion, pastFromKey, eldersOfKey, seemsNewKey = 0, math.MaxInt64, math.MaxInt64 - 1, math.MaxInt64 - 2
-	presentInKey, firstNewKey                        = math.MaxInt64 - 3, math.MaxInt64 - 4
 	// blank is the lostIn of a peer that has lost its reports, or never had any, until it has caught up.
 	blank = math.MaxInt64
 )
@@ -60,10 +58,6 @@ type journal struct {
 	seemsNew bool
 	// pastFrom is the version whose keepers gave the peer the past, if it had lost that. It still lacks what it kept under earlier ones.
 	pastFrom uint64
-	// presentIn is the last epoch in which the peer was caught up. It may have missed what was saved from then on.
-	presentIn uint64
-	// firstNew is the lowest id of a member that may never have run, or 0.
-	firstNew roster.ID
 	// eldersOf is the last version whose unheard elders are among the losses.
 	eldersOf uint64
 	// levelIn has, by version, the last epoch in which its keeper was level with enough partners.
@@ -100,11 +94,7 @@ func (s *Store) Replay(m wire.Message) {
 		}
 		s.pastFrom, s.eldersOf = s.levelIn[pastFromKey], s.levelIn[eldersOfKey]
 		s.seemsNew = s.levelIn[seemsNewKey] != 0
-		if s.presentIn, noted = s.levelIn[presentInKey]; !noted {
-			s.presentIn = m.Epoch
-		}
-		s.firstNew = roster.ID(s.levelIn[firstNewKey])
-		s.levelIn = lo.OmitByKeys(s.levelIn, []uint64{noVersion, pastFromKey, eldersOfKey, seemsNewKey, presentInKey, firstNewKey})
+		s.levelIn = lo.OmitByKeys(s.levelIn, []uint64{noVersion, pastFromKey, eldersOfKey, seemsNewKey})
 	}
 	reports, _ := evidence.Unpack(in.Rest()) // The log has checked that these are the bytes that it was given.
 	if form == ownForm {
@@ -179,7 +169,7 @@ func (s *Store) note(file uint64) {
 	if s.whole {
 		form = wholeForm
 	}
-	numbers := append(s.levels(), noVersion, s.lostIn, presentInKey, s.presentIn, firstNewKey, uint64(s.firstNew))
+	numbers := append(s.levels(), noVersion, s.lostIn)
 	if s.pastFrom > 1 || s.eldersOf > 0 {
 		numbers = append(numbers, pastFromKey, s.pastFrom, eldersOfKey, s.eldersOf)
 	}

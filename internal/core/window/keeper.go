@@ -41,11 +41,6 @@ type Keeper struct {
 	sweptTo  uint64 // the views of earlier epochs have gone
 
 	caughtUp bool
-	// caughtUpIn is the epoch of the round in which it did. unsure says that it does not yet vouch for the past: see judgePresence.
-	caughtUpIn uint64
-	unsure     bool
-	earlier    []pastVersion // latest first
-
 	behindAt time.Duration // when it was last started, or cut off
 	// It counts the partners that have been level since roundAt, in the epoch roundIn. levelIn is that of the last round in which enough were.
 	roundAt          time.Duration
@@ -87,7 +82,6 @@ func NewKeeper(seat role.Seat, s *Store, m Member, random *rand.Rand, now role.M
 		}
 	}
 	k.elders, k.heard = k.newElders(now), func(roster.ID) bool { return false }
-	k.earlier = pastVersions(seat.Rules)
 	return k
 }
 
@@ -114,9 +108,7 @@ func (k *Keeper) Tick(now role.Moment, heard func(roster.ID) bool, alone bool) r
 	}
 	k.tendElders(now)
 	k.weighLosses(now, alone)
-	k.meetNewcomers()
 	k.judgeCatchUp(now, heard)
-	k.judgePresence(now, alone)
 	if alone && k.seat.Rules.Layout.Committees() > rules.Keepers {
 		k.shed(now)
 	}

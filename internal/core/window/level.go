@@ -51,8 +51,6 @@ type partner struct {
 	askAt, askedAt, answered, levelAt time.Duration
 	// satisfied says that it has at some time wanted nothing more of this peer.
 	satisfied bool
-	// gavePast says that, since the keeper was last behind, it has taken all from this one, which vouched for the past.
-	gavePast bool
 }
 
 func (k *Keeper) partner(id roster.ID) *partner {
@@ -220,7 +218,7 @@ func (k *Keeper) word() (word byte) {
 	if k.store.FirstStart {
 		word |= firstStart
 	}
-	if k.caughtUp && !k.unsure {
+	if k.caughtUp {
 		word |= isCaughtUp
 	}
 	return word
@@ -266,7 +264,6 @@ func (k *Keeper) takePage(now role.Moment, p *partner, in *wire.Reader) ([]wire.
 		k.hearPartner(now, p)
 	}
 	if word&hasMore == 0 && len(p.settled(now)) == 0 {
-		p.gavePast = p.gavePast || p.bearsPast()
 		untilSettled := k.seat.Rules.Genesis.StartOf(now.Epoch + 1).Sub(now.Wall)
 		if k.caughtUp && !k.awaitsElders(now, p) {
 			p.askAt = now.Mono + min(params.CompareEvery, untilSettled)

@@ -94,8 +94,6 @@ func (k *Keeper) lossesFor(p *partner) losses {
 	}
 	if own, sat := k.elders.seats[k.seat.Self]; sat && !k.hasEldersPast() {
 		named[own] = k.elders.lastEpoch
-	} else if sat {
-		delete(named, own)
 	}
 	maps.DeleteFunc(named, k.store.isOver)
 	return named

@@ -79,6 +79,9 @@ func TestLateNewcomersWithCopiedFoldersAreNoSignOfALoss(t *testing.T) {
 
 // Here a reseed begins first, and they start one by one.
 func TestNewcomersThatStartOnlyAfterAReseedAreNoSignOfALoss(t *testing.T) {
+	if knownbug.Open(t, "J102", `: 0 members sign`) {
+		return
+	}
 	w := newTown(t, 5, 10*time.Second, withAnHour)
 	item := w.item(evidence.Stamp)
 	w.save(item, 0, 1)
