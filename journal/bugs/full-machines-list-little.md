@@ -85,3 +85,21 @@ That relieves a jury little, as it stops only the large relays. A proof that wai
 One run each of that cut: with this and the jury's putting listings before recounts, no item was unlisted, and 543 counts were late. The jury's change alone left 213 never listed.
 **This change alone collapsed:** the list was old for 30 s, and 5,648 items were never listed. The first run's machines were a tenth quicker than the others'.
 So the jurors' word still holds mail back once the list is 18 s old. That rule came after those runs, and no test shows what it gains.
+
+## The overload scripts, last run
+
+Each is one run on real processes, once members [always kept old reports](members-saw-no-sign-of-late-reports.md). Only e was run again after [its own fix](a-starting-node-kept-mail-waiting-for-the-list.md), and none after the bound on those reports was mended. Every control exited 0.
+
+| script | exit | |
+|---|--:|---|
+| a1, a burst | 0 | All holders took 3,241 of 10,000 campaigns; 100 of 209 answers were stale |
+| a2, large relays | 0 | They took 15,337 of 20,000 |
+| a3, a long cut | 0 | All 30 were listed after the heal |
+| b, denials after a burst | 0 | 84 of 159 answers were stale, and none wrong |
+| d1, a split | **2** | None of the 400 later campaigns was taken by all its holders: [still open](an-old-list-held-the-pace-down.md) |
+| d2, a burst with a window | 0 | All 499 later answers were right; 23 of the 363 before had lapsed |
+| e, two outages | **1**, 0; then 0, 0 | 53 were never listed in the first of these four runs |
+
+No answer in them was too low and not stale, as far as a to d judge that; e had up to 12 counts that missed their deadline.
+
+**Leads that nobody has repeated.** A small network had not recovered 230 s after a burst and a cut. A drained one with a full window went stale as an epoch began.
