@@ -11,3 +11,5 @@
 **No fix was tried.** A keeper could judge its absence against each committee in which it has sat since it was last level. But if members that have left count as lost, a plain departure may leave tallies stale for a window, as in J93 and J94.
 
 [A new rule for absences](../judging-absences.md) was tried, and undone.
+
+A model that tested that rule found two more cases on real processes, with and without it. In Y121, three of seven are cut off instead of stopped. In Y122, a version drops all six signers of eleven while the rest are stopped, and no disk is lost. Each tally is 1 for two holders, and not stale.
