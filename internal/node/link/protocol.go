@@ -14,8 +14,8 @@ import (
 // The protocol versions that this program speaks. One covers the framing and what the frames hold.
 // A link speaks the highest that both ends do.
 const (
-	OldestProtocol = 7
-	NewestProtocol = 7
+	OldestProtocol = 8
+	NewestProtocol = 8
 )
 
 // protocolName is how TLS's ALPN extension names a version.
