@@ -14,6 +14,13 @@
 
 **Tests.** `TestARestoreBeforeTheNextVersionBringsBackNoWithdrawnVote`, `TestASnapshotBringsBackNoWithdrawnVote`, `TestARestoredVoteForASizeIsJudgedByTheLatestVersion`, `TestARestoredAuthorityCarriesNoVoteThatHasEnded`, `TestTheBallotOfASilentAuthorityLapses`, `TestAVotedSizeStandsUntilItIsWithdrawn`, `TestNobodyIsAdmittedWhileARecordIsMissing` (internal/authority/service).
 
-**Cost.** A moved authority's waiting votes must be given again. Authorities of this release and of earlier ones do not count each other's ballots. After a reboot, a snapshot can still bring back a withdrawn vote (`TestARebootFromASnapshotBringsBackNoWithdrawnVote`, expected to fail). Setting votes aside at every reboot would lose true ones.
+**Cost.** A moved authority's waiting votes must be given again. Authorities of this release and of earlier ones do not count each other's ballots.
 
-**An attempt that failed.** We did set them aside at every reboot, and votes for sizes in force too. That test passed. But a vote that had been confirmed was never carried (`TestAuthoritiesThatAllBootFromSnapshotsLearnFromTheMembers`), and a voted size lapsed, which is J21 again. A lone authority has nothing that tells the two boots apart. Colleagues could hand back its last ballot, but that takes a new field in their states.
+**An attempt that failed.** We did set them aside at every reboot, and votes for sizes in force too. That test passed. But a vote that had been confirmed was never carried (`TestAuthoritiesThatAllBootFromSnapshotsLearnFromTheMembers`), and a voted size lapsed, which is J21 again. A lone authority has nothing that tells the two boots apart.
+
+**Colleagues now hand back its last word.** A design review proposed that they hand back its last ballot. A ballot will not do: it is for one version, has no time finer than an epoch, and is replaced by the first one that the rebooted authority shows.
+So an authority signs the names of its standing votes, with the time, whenever they change. Every authority keeps the latest of each on disk, and shows them all in its state. After a reboot an authority has no votes until it has heard the others. If they have a later word than its disk, it sets aside each vote that is older than that word and not in it.
+
+`TestARebootFromASnapshotBringsBackNoWithdrawnVote` passes, but only because the votes wait: it has no colleague speak. `TestColleaguesShowThatAVoteInASnapshotWasWithdrawn` and `TestASizeInForceDoesNotOutlastItsWithdrawalByASnapshot` go on to the next version, and fail if the word is ignored. `TestALiarCannotHaveAVoteSetAside` has old and forged words.
+
+**What is left** is a withdrawal that no colleague heard, as every one of a lone authority is. Nothing anywhere then differs from a reboot with the vote standing. `TestASnapshotBringsBackNoVoteWhoseWithdrawalNoColleagueHeard` is expected to fail.

@@ -58,6 +58,8 @@ type State struct {
 	Unsure bool `json:"unsure,omitempty"`
 	// Stuck says that it cannot save or sign what is due. The rest is then as it last could.
 	Stuck bool `json:"stuck,omitempty"`
+	// Standings has the latest that it has of each authority, to be handed back to one that has lost its own.
+	Standings map[sig.PublicKey]change.Standing `json:"standings,omitempty"`
 }
 
 // Votes is what an authority must remember through a restart.

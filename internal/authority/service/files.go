@@ -16,15 +16,16 @@ import (
 
 // These are in an authority's folder, beside what package home describes.
 const (
-	votesFile      = "votes.json"      // its votes on the version in the making
-	witnessFile    = "witness"         // with .1 or .2; it shows that those are no copy
-	attendanceFile = "attendance.json" // when it last heard from each peer
-	foundingFile   = "founding.roster" // the draft of version 1
-	resumeFile     = "resume"          // its operator's word, until the service has read it
-	goneFile       = "gone"            // likewise, that the absent will not return
-	recordsDir     = "records"         // who came and went in each version
-	motionsDir     = "motions"         // the changes that its operator has voted for
-	approvedDir    = "approved"        // the applicants that its operator has approved
+	votesFile      = "votes.json"       // its votes on the version in the making
+	witnessFile    = "witness"          // with .1 or .2; it shows that those are no copy
+	attendanceFile = "attendance.json"  // when it last heard from each peer
+	standingFile   = "standing.v1.json" // the latest word of each authority on which of its votes stand
+	foundingFile   = "founding.roster"  // the draft of version 1
+	resumeFile     = "resume"           // its operator's word, until the service has read it
+	goneFile       = "gone"             // likewise, that the absent will not return
+	recordsDir     = "records"          // who came and went in each version
+	motionsDir     = "motions"          // the changes that its operator has voted for
+	approvedDir    = "approved"         // the applicants that its operator has approved
 )
 
 type savedVotes struct {

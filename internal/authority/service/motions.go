@@ -130,18 +130,17 @@ type watch struct {
 
 // setOldMotionsAside does so with each vote that may have ended while the service did not see it.
 func (s *service) setOldMotionsAside() error {
-	if ended := readMemo(filepath.Join(s.Dir, motionsDir)); ended != "" || s.watched.copied || s.base.Roster.Version > s.watched.version+1 {
-		motions, _ := readMotions(s.Dir, "") // The caller reads them again.
-		for _, m := range motions {
-			if !s.mayHaveEnded(m) && !strings.Contains(ended, m.name()) {
-				continue
-			}
-			path := MotionPath(s.Dir, m.Change)
-			if err := errors.Join(os.Rename(path, path+asideSuffix), disk.SyncDir(filepath.Dir(path))); err != nil {
-				return err
-			}
-			s.log.Warn("a vote is set aside, since it may have been carried or withdrawn; give it again if you still mean it", "vote", m.Change.String())
+	ended := readMemo(filepath.Join(s.Dir, motionsDir))
+	motions, _ := readMotions(s.Dir, "") // The caller reads them again.
+	for _, m := range motions {
+		if !s.mayHaveEnded(m) && !s.endedAfterTheDisk(m) && !strings.Contains(ended, m.name()) {
+			continue
 		}
+		path := MotionPath(s.Dir, m.Change)
+		if err := errors.Join(os.Rename(path, path+asideSuffix), disk.SyncDir(filepath.Dir(path))); err != nil {
+			return err
+		}
+		s.log.Warn("a vote is set aside, since it may have been carried or withdrawn; give it again if you still mean it", "vote", m.Change.String())
 	}
 	s.watched = watch{version: s.base.Roster.Version, copied: s.watched.copied && !s.awake}
 	return nil
@@ -155,7 +154,7 @@ func (s *service) mayHaveEnded(m motion) bool {
 	if copied {
 		return true
 	}
-	if s.base.CheckMotion(m.Change) != nil {
+	if s.base.Roster.Version <= s.watched.version+1 || s.base.CheckMotion(m.Change) != nil {
 		return false // The latest version shows what has become of it.
 	}
 	for version := max(m.Version, s.watched.version) + 1; version < s.base.Roster.Version; version++ {
@@ -172,7 +171,13 @@ func (s *service) motions() (standing []change.Change, failure error) {
 	if err := s.setOldMotionsAside(); err != nil {
 		return nil, err
 	}
+	if s.unsure() && len(s.Policy().Authorities) > 1 {
+		return nil, nil // The others may yet show that some have ended.
+	}
 	motions, failure := readMotions(s.Dir, "")
+	if failure == nil {
+		failure = s.keepStandings(motions)
+	}
 	for _, m := range motions {
 		c := m.Change
 		if c.Kind == change.Expel && !s.history.whole() {

@@ -263,9 +263,6 @@ func TestASnapshotBringsBackNoWithdrawnVote(t *testing.T) {
 
 func TestARebootFromASnapshotBringsBackNoWithdrawnVote(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "B2", `it votes to`) {
-		return
-	}
 	withdrawAndTurnBack(t, dropMemo)
 }
 
