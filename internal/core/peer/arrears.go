@@ -1,3 +1,5 @@
+//go:build !streams
+
 package peer
 
 // This file is the one way for mail that is late. Whatever has no receipt when its epoch closes joins
@@ -33,9 +35,6 @@ type ledger struct {
 	held    int
 	unsaved func(i int) (evidence.Report, bool)
 }
-
-// present returns the latest epoch that the network may have reached, whatever the clock says.
-func (p *Peer) present() uint64 { return p.calendar.oldest + keptEpochs }
 
 // closed says whether an epoch's reports are no longer taken, and do not merely seem so by a wrong clock.
 func (p *Peer) closed(epoch uint64) bool { return epoch+rules.Window < min(p.now.Epoch, p.present()) }

@@ -1,3 +1,5 @@
+//go:build !streams
+
 package peer
 
 // This file keeps peers from answering while counting is behind promise 1's deadline. Each juror goes only by what it

@@ -1,3 +1,5 @@
+//go:build !streams
+
 package peer
 
 // This file keeps reports and files until the provers have made debts of what the list lacks: see prover.Debts.
@@ -6,19 +8,9 @@ import (
 	"math"
 
 	"tallyfold.org/tallyfold/internal/rules"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 func (p *Peer) tickDebts() {
-	if s := p.feed.Standing; p.feed.Verdict.Doubt == "" && s.Epoch != 0 && !s.Gaps {
-		p.feed.List.Follow(s.Epoch, p.working)
-	}
-	if !p.disk.Behind() {
-		p.feed.List.SaveLapsed(p.calendar.oldest, p.present(), func(m wire.Message) bool {
-			_, ok := p.disk.Jot(m)
-			return ok
-		})
-	}
 	p.debts.Tick(p.now, p.calendar.oldest, p.calendar.oldest+keptEpochs, p.ownTerm().rules.Roster.Len())
 }
 

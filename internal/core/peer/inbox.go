@@ -78,9 +78,7 @@ func (p *Peer) Receive(now clock.Time, from roster.ID, frame []byte) (refused er
 // leaveUnread gives up on a frame. It may have held an announcement, so the two compare anew.
 func (p *Peer) leaveUnread(from roster.ID) error {
 	p.feed.Updates.Doubt(p.now.Mono, from)
-	for t := range p.seatedTerms {
-		t.member.Batches.Doubt(p.now.Mono, from)
-	}
+	p.missedFrom(from)
 	return errors.New("more short messages than a tick reads from one link")
 }
 

@@ -1,3 +1,5 @@
+//go:build !streams
+
 package peer
 
 // With no window, a report that comes very late finds the others of its epoch gone. Full machines and cuts make reports that late,
@@ -10,16 +12,15 @@ import (
 
 // linger returns the first epoch whose reports the members keep, once those before the oldest have expired.
 func (p *Peer) linger(oldest uint64) uint64 {
-	c := &p.calendar
-	if p.ownTerm().keeper != nil || p.now.Mono >= c.lingersUntil || p.now.StoredBytes > params.LingerBytes {
+	if p.ownTerm().keeper != nil || p.now.Mono >= p.lingersUntil || p.now.StoredBytes > params.LingerBytes {
 		return oldest
 	}
-	return max(c.firstStored, rules.Before(oldest, params.LingerEpochs))
+	return max(p.firstStored, rules.Before(oldest, params.LingerEpochs))
 }
 
 // noteLateness is called at least once a second.
 func (p *Peer) noteLateness() {
 	if p.now.Pressed || p.late.Len() > 0 || p.survey.Heard < len(p.neighbours()) {
-		p.calendar.lingersUntil = p.now.Mono + p.cfg.Genesis.Epoch
+		p.lingersUntil = p.now.Mono + p.cfg.Genesis.Epoch
 	}
 }

@@ -1,3 +1,5 @@
+//go:build !streams
+
 package peer
 
 // A folder can lose the roster version under which its log has others' saved reports. No member of that version then hands them over.

@@ -1,3 +1,5 @@
+//go:build !streams
+
 package peer
 
 // This file gathers the signs by which flow.Pacer sets the pace.
@@ -37,18 +39,6 @@ func showsLoad(m wire.Message) bool {
 // Queues are bounded in bytes, and so could hold minutes of a slow peer's work.
 func (p *Peer) isOverdue(in incoming) bool {
 	return in.Kind.In(wire.Reports, wire.Retries, wire.Copies, wire.Probe, wire.Missing) && p.now.Mono-in.came > params.Lag
-}
-
-// fetchUpdates leaves more time on a full line or machine, where a second copy of an update holds up the next.
-func (p *Peer) fetchUpdates() {
-	updates, roundTrip := p.feed.Updates, p.survey.RoundTrip
-	if !p.now.Crowded || p.metronome.Starved() { // Otherwise long ticks are the cause, and the round trip shows those.
-		roundTrip = max(roundTrip, min(p.now.Slow(roundTrip), params.SlowEcho))
-	}
-	if updates.Narrow = p.pacing.all.Full; updates.Narrow {
-		roundTrip += params.SlowEcho / 2
-	}
-	p.send(nil, updates.Tick(p.now.Mono, roundTrip)...)
 }
 
 // keepPace is called in each tick.
@@ -126,3 +116,5 @@ func (t *term) neighbouringJurors(epoch uint64) (jurors []roster.ID) {
 	}
 	return jurors
 }
+
+func (p *Peer) linesAreFull() bool { return p.pacing.all.Full }

@@ -1,3 +1,5 @@
+//go:build !streams
+
 package peer
 
 // This file works out how much mail a peer has room for. It confirms none that it could not send in time, or could not keep.

@@ -1,9 +1,10 @@
+//go:build !streams
+
 package peer
 
 // This file takes or refuses a batch of mail, and remembers what it has refused.
 
 import (
-	"errors"
 	"math"
 	"time"
 
@@ -35,28 +36,6 @@ type refusals struct {
 	newMail flow.Bucket
 	// rereads is overdrawn while the relay sends refused mail again faster than a crowded peer should read it.
 	rereads flow.Bucket
-}
-
-// A Refusal is the ErrFull for a batch.
-type Refusal struct {
-	// Delay is for how long the answer should be kept back. A relay that does not wait would otherwise keep its node busy refusing.
-	Delay  time.Duration
-	spared []int // places in the batch
-}
-
-func (*Refusal) Error() string { return ErrFull.Error() }
-func (*Refusal) Unwrap() error { return ErrFull }
-
-// Spared returns what is to be observed of a batch, given Screen's result. Part of a refused one may be, and is confirmed only with
-// the rest: new mail that a relay has put among much that was refused, or the head of a batch that is too large ever to be sent in time.
-func Spared[T any](screened error, batch []T) []T {
-	if screened == nil {
-		return batch
-	}
-	if r, refused := errors.AsType[*Refusal](screened); refused {
-		return pick(batch, r.spared)
-	}
-	return nil
 }
 
 // Screen refuses a batch for which the peer has no room.
@@ -129,10 +108,6 @@ func (p *Peer) delay(reread int) (delay time.Duration) {
 		delay = max(delay, timeToSend(float64(p.unsent()))-params.RelayTurn)
 	}
 	return min(delay, params.LongestDelay)
-}
-
-func pick[T any](all []T, places []int) []T {
-	return lo.Map(places, func(place, _ int) T { return all[place] })
 }
 
 // passes says, once, whether an item is to go ahead of the backlog.

@@ -66,7 +66,7 @@ func (p *Peer) Status(now clock.Time) Status {
 	p.advance(now)
 	own := p.ownTerm()
 	s := p.Describe(p.now, p.survey, own.rules.Roster, p.neighbours())
-	s.Self, s.Queues = p.self, append(p.inbox.Queues(), p.links.Queue(), p.debts.Queue())
+	s.Self, s.Queues = p.self, append(p.inbox.Queues(), p.links.Queue())
 	s.Counters = map[string]uint64{
 		"updates": p.counts.updates, "bans": p.counts.bans, "reports_saved": p.counts.savedReports,
 		"observations_taken": p.counts.takenMail, "observations_refused": p.counts.refusedMail,
@@ -75,7 +75,7 @@ func (p *Peer) Status(now clock.Time) Status {
 	for kind := wire.Reports; kind < wire.Kinds; kind++ {
 		s.Counters["received_bytes_"+kind.String()] = p.counts.receivedBytes[kind]
 	}
-	s.HeldBack, s.PendingReports, s.Refusing = p.heldBack()+p.late.Len()+p.undated.closed.Len(), len(p.undated.has)+p.late.Len(), p.refusing()
+	p.describeMail(&s)
 	s.Pace, s.Tempo = math.Round(10*p.now.Pace.PerSecond())/10, math.Round(10*p.now.Tempo)/10
 	if own.seated() {
 		p.describeRoles(&s, own)
@@ -83,23 +83,9 @@ func (p *Peer) Status(now clock.Time) Status {
 	return s
 }
 
-func (p *Peer) heldBack() (reports int) {
-	for t := range p.seatedTerms {
-		reports += t.reporter.HeldBack()
-	}
-	return reports
-}
-
 func (p *Peer) describeRoles(s *Status, t *term) {
 	s.Committee, s.Roles = t.seat.Committee(), []string{"member"}
-	s.Held = t.reporter.Held(p.now.Epoch-1) + t.reporter.Held(p.now.Epoch)
-	s.PendingReports, s.TalliedReports, s.CatchingUp = s.PendingReports+t.reporter.Pending(p.now), t.member.Stored(), !t.member.Batches.Complete
-	s.Queues = slices.Concat(s.Queues, t.member.Queues(), t.prover.Queues())
-	if t.keeper != nil {
-		s.CatchingUp = s.CatchingUp || !t.keeper.CaughtUp()
-		s.Queues = append(s.Queues, flow.Queue{Name: "to_keep", Bytes: p.window.Bytes(), Dropped: t.keeper.Refused})
-		s.LostUntil = t.keeper.LostUntil()
-	}
+	p.describeCounters(s, t)
 	if s.CatchingUp {
 		s.Awaited = slices.DeleteFunc(slices.Clone(t.seat.Router.Mates), p.heard)
 	}

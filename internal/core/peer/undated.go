@@ -12,7 +12,6 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/core/reporter"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -213,19 +212,8 @@ func (p *Peer) dateOf(c undatedClaim) time.Time {
 // sign dates a claim, and gives it to the reporter. It returns false if that must be tried again.
 func (p *Peer) sign(c undatedClaim) bool {
 	date := p.dateOf(c)
-	epoch, report := p.cfg.Genesis.EpochAt(date), evidence.Report{Item: c.item, Holder: p.self}
-	switch version := p.rosters.At(epoch).Version; {
-	case p.keeps(epoch) && p.open(version).seated():
-		if t := p.term(version); t.rules.CheckAccepted(report) == nil && !t.reporter.Has(c.item, epoch) {
-			if report.Evidence = t.rules.NewClaim(t.seat.Key, c.item, p.self, date); !t.reporter.TakeOwn(report) {
-				return false
-			}
-		}
-	case epoch > 0: // Its epoch is gone, or the peer had been dropped by then. Any key will do until it is renewed.
-		report.Evidence = evidence.NewClaim(p.cfg.Network, p.cfg.Keys[0], c.item.Fingerprint(), p.self, date)
-		if !p.late.Push(wire.Period{}, 0, []evidence.Report{report}) {
-			return false
-		}
+	if !p.spoolClaim(c.item, date) {
+		return false
 	}
 	if !c.sure {
 		p.doubt(c.item, date)
@@ -246,7 +234,7 @@ func (p *Peer) undatedReport(item evidence.Item, epoch uint64) (Report, bool) {
 			if !counts {
 				dated = p.now.Epoch
 			}
-			return reportOf(t.rules, reporter.State{Report: evidence.Report{Item: item, Holder: p.self}}, dated), true
+			return pendingReport(t.rules, evidence.Report{Item: item, Holder: p.self}, dated), true
 		}
 	}
 	return Report{}, false

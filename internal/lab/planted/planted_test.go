@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"go/build"
 	"io"
 	"os"
 	"os/exec"
@@ -183,7 +184,8 @@ func (e edit) find() (path, source string, err error) {
 		if err != nil {
 			return "", "", err
 		}
-		if n := strings.Count(string(text), e.Old); n > 0 && !strings.HasSuffix(file, "_test.go") {
+		built, _ := build.Default.MatchFile(filepath.Split(file)) // It has just been read.
+		if n := strings.Count(string(text), e.Old); n > 0 && built && !strings.HasSuffix(file, "_test.go") {
 			path, source, found = file, string(text), found+n
 		}
 	}
