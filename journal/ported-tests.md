@@ -189,3 +189,14 @@ Networks of stamps trusted one source. They now have three, which the relays tak
 The corpus ran only where any claims are trusted, with no window. It now also runs as `init` founds a network. There its first run failed the demand that some of the corpus's own spam be marked, since that takes all six relays. So that run accepts `reported`, as it does of what only liars claim. The first run is unchanged.
 
 Read: the first run asks for all that it did. The second is new, and **easier** than the first: it shows none of the corpus's own spam marked. The tests of stamps are stricter.
+
+## For the new counting plane
+
+These marked tests lay inside packages that go with the old plane. Each is now in `ambush` under the same name, on whole peers, and fails for the same reason.
+
+| test | what it judged | what it judges now |
+|---|---|---|
+| `window.TestAVersionThatDropsASignerHidesNoLossFromThoseWhoWereAway` (J100), `window.TestKeepersThatAreAllRebootedFromSnapshotsSignNoLowCount` (P5) | what each keeper would sign, once | every tally of twenty epochs, or ten, that is not stale |
+| `window.TestAKeeperThatWasAwayDoesNotVouchForItsOldCommitteeAfterAReseed` (J103) | the same, among 72 | the same, among 42, of which a home and its twin are a third. Real holders send copies to a further fallback while a keeper is away, which hid the bug, so the scene loses those |
+| `window.TestAWipedHomeSignsNoLowCountWhileItsTwinIsDown` (J104) | the same | the members' signed counts in six epochs of tallies |
+| `prover.TestAFurtherCopyProvesAnItemThoughItsHoldersOldStampIsNeeded` (Y41) | that a prover makes a proof | that a lookup says `popular` again |

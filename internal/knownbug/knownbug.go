@@ -47,6 +47,12 @@ func Open(t *testing.T, bug, reason string) bool {
 	return true
 }
 
+// OpenInOldPlane is Open for a bug that the new counting plane mends. Under the build tag streams the test must simply pass.
+func OpenInOldPlane(t *testing.T, bug, reason string) bool {
+	t.Helper()
+	return oldPlane && Open(t, bug, reason)
+}
+
 // child is this test program, told to run t alone, with the flags that the package's tests define.
 func child(t *testing.T) *exec.Cmd {
 	var levels []string

@@ -11,7 +11,7 @@ import (
 func TestTheKnownIssuesNameEveryOpenBugAndNoOther(t *testing.T) {
 	root := os.DirFS("../..")
 	marked := map[string]string{} // each test's bug
-	markOrTest := regexp.MustCompile(`(?m)^func (Test\w+)|knownbug\.Open\(t, "(\w+)"`)
+	markOrTest := regexp.MustCompile(`(?m)^func (Test\w+)|knownbug\.Open\w*\(t, "(\w+)"`)
 	for _, dir := range []string{"client", "e2e", "internal"} {
 		err := fs.WalkDir(root, dir, func(path string, _ fs.DirEntry, err error) error {
 			if err != nil || !strings.HasSuffix(path, "_test.go") {

@@ -1,6 +1,6 @@
 # A roster version hides a loss from members that were away (J100)
 
-**Open.** `window.TestAVersionThatDropsASignerHidesNoLossFromThoseWhoWereAway` is expected to fail.
+**Open.** `ambush.TestAVersionThatDropsASignerHidesNoLossFromThoseWhoWereAway` is expected to fail.
 
 **Found by** a model that tested the fix of [J84](an-absent-member-vouched-for-lost-disks.md) on real processes, and had not written it.
 

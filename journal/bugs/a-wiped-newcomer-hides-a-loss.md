@@ -4,4 +4,4 @@
 
 **How it shows.** One of 54 members has joined with the version in force. Reports are saved, and then its committee and another lose their disks. Of 60 tallies, 16 were 0 and not stale; with that rule, 6. If neither committee has the newcomer, none is low.
 
-**Cause, by reading.** `inheritPast` lets a newcomer take the past from any partner, after a wipe too. Its mates then inherit from it. No fix was tried, and it has no test.
+**Cause, by reading.** `inheritPast` lets a newcomer take the past from any partner, after a wipe too. Its mates then inherit from it. No fix was tried. `ambush.TestAWipedNewcomerHidesNoLossOfAHomeAndItsTwin` is expected to fail.

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/internal/core/member"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
@@ -39,16 +38,5 @@ func TestAHolderWhoseOldStampIsNeededLeavesTheLeadToAnother(t *testing.T) {
 		if !found || holders[0].Old || len(given) != sources {
 			t.Errorf("for %d sources the order is %+v", sources, holders)
 		}
-	}
-}
-
-// A proof has one report of each holder. Only one has a fresh report here, and only that one a stamp of the second source, which it could not renew.
-func TestAFurtherCopyProvesAnItemThoughItsHoldersOldStampIsNeeded(t *testing.T) {
-	if knownbug.Open(t, "Y41", `there is no proof`) {
-		return
-	}
-	holders := []member.Holder{{Others: []member.Holder{{Source: 1, Old: true}}}, {ID: 1, Old: true}, {ID: 2, Old: true}, {ID: 3, Old: true}}
-	if !leadWith(2, holders) {
-		t.Error("there is no proof")
 	}
 }

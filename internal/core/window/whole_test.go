@@ -202,26 +202,6 @@ func TestARebootedKeeperDoesNotVouchForItself(t *testing.T) {
 	}
 }
 
-func TestKeepersThatAreAllRebootedFromSnapshotsSignNoLowCount(t *testing.T) {
-	if knownbug.Open(t, "P5", `would sign a count of 1`) {
-		return
-	}
-	w := townWithAReport(t, 7)
-	var restores []func()
-	for _, h := range w.houses {
-		snapshot := h.snapshot()
-		restores = append(restores, func() { h.log = snapshot })
-	}
-	w.file(w.net.Report(item, 2, w.epoch()))
-	w.passEpochs(3)
-	for _, restore := range restores {
-		restore()
-	}
-	w.reboot(w.houses...)
-	w.passEpochs(10)
-	w.signers(2)
-}
-
 // A wiped holder has signed a claim again, and each keeper has another signature of it. So their sums never agree.
 func TestShelvesThatHardlyDifferHoldUpNoRestart(t *testing.T) {
 	const pages = 24

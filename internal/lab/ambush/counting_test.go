@@ -183,3 +183,8 @@ func (w *world) hush(checks ...scene.Matcher) {
 
 // reassure has lying members let every holder who checks believe that they have all of its reports.
 func (w *world) reassure(liars []roster.ID) { w.hush(scene.Arriving, scene.To(liars...)) }
+
+// keepFrom has no report of an item reach some peers.
+func (w *world) keepFrom(item evidence.Item, ids ...roster.ID) *scene.Rule {
+	return w.Drop(scene.Reports|scene.Shares|scene.Batches, scene.To(ids...), scene.Naming(item))
+}

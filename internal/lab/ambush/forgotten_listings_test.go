@@ -69,7 +69,7 @@ func wipeAfterARenewal(t *testing.T, epoch uint64) {
 
 // The holder's report has reached its committee. It goes down with no receipt, and misses the whole listing.
 func TestAMemberThatMissedAListingDoesNotRepeatItForARenewal(t *testing.T) {
-	if knownbug.Open(t, "Y90", `it is listed again`) {
+	if knownbug.OpenInOldPlane(t, "Y90", `it is listed again`) {
 		return
 	}
 	w := newTown(t, 7, 10*time.Second, withAnHour)

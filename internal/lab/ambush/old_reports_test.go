@@ -107,7 +107,7 @@ func TestLateReportsMeetNoneThatHadExpiredBeforeThem(t *testing.T) {
 }
 
 func TestLateReportsMeetThoseThatExpiredBeforeARosterVersion(t *testing.T) {
-	if knownbug.Open(t, "Y40", `waited .* for the listing`) {
+	if knownbug.OpenInOldPlane(t, "Y40", `waited .* for the listing`) {
 		return
 	}
 	w, item := cutPastTheWindow(t, evidence.Stamp)
@@ -196,4 +196,23 @@ func TestAFurtherCopyListsALapsedItemAfterItsRelayWasAway(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Only one relay has a stamp of the second source. It gets a copy through the first in the last epoch in which that stamp counts.
+func TestAFurtherCopyProvesAnItemThoughItsHoldersOldStampIsNeeded(t *testing.T) {
+	if knownbug.OpenInOldPlane(t, "Y41", `for the second listing`) {
+		return
+	}
+	const relay, asker = 6, 4
+	w := distrustful(t, 7, func(s *roster.Sizes) { s.Window.Seconds = int(10 * rulestest.Epoch.Seconds()) })
+	item, dated := w.item(evidence.Stamp), w.epoch()
+	w.stampFor(0, item, 1, 2, 3)
+	w.stampFor(1, item, relay)
+	w.wantListed(item, asker, 4)
+	w.runInto(dated+w.Reach(), time.Second)
+	if w.certified(item, asker) {
+		t.Fatal("it is still listed, with no new copy")
+	}
+	w.stampFor(0, item, relay)
+	w.await("the second listing", 2*w.Genesis.Epoch, func() bool { return w.flagged(item, asker) })
 }

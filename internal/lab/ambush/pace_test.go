@@ -77,7 +77,7 @@ func lateHome(t *testing.T, distance time.Duration) (w *world, liars []roster.ID
 
 func TestLiarsWhoHoldACommitteeDoNotPressItsMembers(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "A130", `has a tempo of`) {
+	if knownbug.OpenInOldPlane(t, "A130", `has a tempo of`) {
 		return
 	}
 	for _, distance := range []time.Duration{0, 50 * time.Millisecond, 150 * time.Millisecond} {

@@ -27,7 +27,7 @@ func aFourthCopyAfterARekey(t *testing.T, epoch uint64) {
 func TestAClaimListsSoonAfterItsHolderHasChangedItsKey(t *testing.T) { aFourthCopyAfterARekey(t, 10) }
 
 func TestAClaimListsLongAfterItsHolderHasChangedItsKey(t *testing.T) {
-	if knownbug.Open(t, "J111", `is not listed after two epochs`) {
+	if knownbug.OpenInOldPlane(t, "J111", `is not listed after two epochs`) {
 		return
 	}
 	aFourthCopyAfterARekey(t, 25)

@@ -1,0 +1,5 @@
+//go:build streams
+
+package knownbug
+
+const oldPlane = false
