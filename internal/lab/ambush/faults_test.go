@@ -70,12 +70,7 @@ func (w *world) replace(p *node) {
 func (w *world) backUp(ids []roster.ID) map[roster.ID]*rulestest.Log {
 	backups := map[roster.ID]*rulestest.Log{}
 	for _, id := range ids {
-		backup := &rulestest.Log{}
-		rulestest.Must(w.peers[id].log.Replay(func(epoch uint64, _ int64, record []byte) {
-			rulestest.Must(backup.Append(epoch, record))
-		}))
-		backup.Sync()
-		backups[id] = backup
+		backups[id] = w.peers[id].log.Snapshot()
 	}
 	return backups
 }

@@ -11,8 +11,9 @@ type Log struct {
 	// Err, while set, is what Append and Read return.
 	Err error
 
-	files  map[uint64]*file
-	oldest uint64
+	files   map[uint64]*file
+	oldest  uint64
+	shelves shelfFiles
 }
 
 type file struct {
@@ -81,6 +82,7 @@ func (l *Log) Drop(before uint64) error {
 
 // Sync makes every record so far survive a crash.
 func (l *Log) Sync() {
+	l.shelves.sync()
 	for _, f := range l.files {
 		f.synced = len(f.ends)
 	}
@@ -88,6 +90,7 @@ func (l *Log) Sync() {
 
 // Crash loses the records that were not synced.
 func (l *Log) Crash() {
+	l.shelves.crash()
 	for _, f := range l.files {
 		f.bytes, f.ends = f.bytes[:f.start(f.synced)], f.ends[:f.synced]
 	}
@@ -95,9 +98,18 @@ func (l *Log) Crash() {
 
 // Rot changes every byte on the disk.
 func (l *Log) Rot() {
+	l.shelves.rot()
 	for _, f := range l.files {
 		for i := range f.bytes {
 			f.bytes[i] ^= 1
 		}
 	}
+}
+
+// Snapshot returns a backup: a synced copy of all that has been appended.
+func (l *Log) Snapshot() *Log {
+	backup := &Log{shelves: l.shelves.copied()}
+	Must(l.Replay(func(epoch uint64, _ int64, record []byte) { Must(backup.Append(epoch, record)) }))
+	backup.Sync()
+	return backup
 }

@@ -1,0 +1,120 @@
+package shelf
+
+// This file is the values that are replaced and not added to: each shelf's summary, and the state.
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// slackBytes is how much longer than twice its values the labels' file may grow.
+const slackBytes = 256 << 10
+
+type labels struct {
+	files     []*file // the last is written to
+	state     []byte
+	liveBytes int
+}
+
+// Summary returns what SetSummary was last given for a shelf. The caller must not change it.
+func (s *Store) Summary(epoch uint64) []byte {
+	if sh := s.shelf(epoch); sh != nil {
+		return sh.summary
+	}
+	return nil
+}
+
+// SetSummary keeps up to MaxLabelBytes with a shelf, and leaves its End as it is. It asks for no sync, and goes with the next.
+// It does nothing where Append would fail. A start that finds damage forgets every summary, since it may cover what is lost.
+func (s *Store) SetSummary(epoch uint64, b []byte) {
+	if sh := s.begin(epoch); sh != nil && !bytes.Equal(b, sh.summary) {
+		s.setLabel(&sh.summary, summaryKind, sh.serial, b)
+	}
+}
+
+// State returns what SetState was last given, or nil if the disk is empty or has lost it. The caller must not change it.
+func (s *Store) State() []byte { return s.labels.state }
+
+// SetState keeps up to MaxLabelBytes for ever, and moves the Disk's mark.
+func (s *Store) SetState(b []byte) bool {
+	ok := s.setLabel(&s.labels.state, stateKind, 0, b)
+	if ok {
+		s.disk.MoveMark()
+	}
+	return ok
+}
+
+func (s *Store) setLabel(label *[]byte, k kind, serial uint64, b []byte) bool {
+	l := &s.labels
+	if len(l.files) == 0 || l.files[len(l.files)-1].end > Offset(2*l.liveBytes+slackBytes) {
+		s.compactLabels()
+	}
+	if len(b) > MaxLabelBytes || !s.writeLabel(k, serial, b) {
+		return false
+	}
+	l.set(label, b)
+	return true
+}
+
+func (l *labels) set(label *[]byte, b []byte) {
+	l.liveBytes += len(b) - len(*label)
+	*label = append([]byte(nil), b...)
+}
+
+func (s *Store) writeLabel(k kind, serial uint64, b []byte) bool {
+	record := append(binary.AppendUvarint(beginRecord(s.writing[:0], k), serial), b...)
+	return s.write(s.labels.files[len(s.labels.files)-1], record)
+}
+
+// compactLabels copies the values to a new file. The older files stay until it has them all.
+func (s *Store) compactLabels() {
+	l := &s.labels
+	older := l.files
+	l.files = append(l.files, new(s.newFile(labelsFile, 0)))
+	if !s.writeLabel(stateKind, 0, l.state) {
+		return
+	}
+	for _, sh := range s.shelves {
+		if sh.summary != nil && !s.writeLabel(summaryKind, sh.serial, sh.summary) {
+			return
+		}
+	}
+	for _, f := range older {
+		s.remove(f)
+	}
+	l.files = l.files[len(older):]
+}
+
+// loadLabels takes the last of each value. It forgets a state that damage follows, as that may have been a later one.
+func (s *Store) loadLabels(bySerial map[uint64]*shelf) {
+	l := &s.labels
+	for _, f := range l.files {
+		var next Offset
+		for raw := range s.records(f, 0) {
+			if raw.at != next {
+				l.set(&l.state, nil)
+			}
+			next = raw.next
+			r := wire.NewReader(raw.body)
+			serial := r.Uint64()
+			s.serial = max(s.serial, serial+1)
+			if sh := bySerial[serial]; raw.kind == summaryKind && sh != nil {
+				l.set(&sh.summary, r.Rest())
+			} else if raw.kind == stateKind {
+				l.set(&l.state, r.Rest())
+			}
+		}
+		if next != f.end {
+			l.set(&l.state, nil)
+		}
+	}
+}
+
+func (s *Store) forgetSummaries() {
+	for _, sh := range s.shelves {
+		s.labels.set(&sh.summary, nil)
+	}
+	s.compactLabels()
+}
