@@ -70,7 +70,7 @@ func (m *model) step(s *shelf.Store, random *rand.Rand) (ok bool) {
 	case n < 600:
 		s.SetSummary(epoch, blob)
 		if ok = bytes.Equal(s.Summary(epoch), blob); ok {
-			m.summaries[epoch], m.records[epoch] = blob, m.records[epoch]
+			m.summaries[epoch], m.records[epoch] = blob, slices.Clip(m.records[epoch]) // It now has a shelf.
 		}
 		return ok
 	case n < 800:
