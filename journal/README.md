@@ -187,7 +187,7 @@ From `listing` on, their measurements of a network are of the first protocol, or
 
 ## Bugs
 
-One file for each. Those that are not wholly fixed are among the [known issues](../docs/known-issues.md). Most of those have been narrowed, and have a test that is expected to fail.
+One file for each. Those that are not wholly fixed are among the [known issues](../docs/known-issues.md), or the [limits](../docs/limits.md). Most of those have been narrowed, and have a test that is expected to fail.
 
 | | Open |
 |---|---|

@@ -8,6 +8,8 @@ import (
 	"testing"
 )
 
+const issues, limits = "docs/known-issues.md", "docs/limits.md"
+
 func TestTheKnownIssuesNameEveryOpenBugAndNoOther(t *testing.T) {
 	root := os.DirFS("../..")
 	marked := map[string]string{} // each test's bug
@@ -32,24 +34,31 @@ func TestTheKnownIssuesNameEveryOpenBugAndNoOther(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	page, err := fs.ReadFile(root, "docs/known-issues.md")
-	if err != nil {
-		t.Fatal(err)
-	}
 	named := map[string]string{}
-	for _, row := range regexp.MustCompile(`(?m)^\| ([A-Z]\d+) .*`).FindAllStringSubmatch(string(page), -1) {
-		for _, test := range regexp.MustCompile(`\bTest\w+`).FindAllString(row[0], -1) {
-			named[test] = row[1]
+	for _, name := range []string{issues, limits} {
+		page, err := fs.ReadFile(root, name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, row := range regexp.MustCompile(`(?m)^\| ([A-Z]\d+) .*`).FindAllStringSubmatch(string(page), -1) {
+			bug, tests := row[1], regexp.MustCompile(`\bTest\w+`).FindAllString(row[0], -1)
+			if name == limits && len(tests) == 0 {
+				t.Errorf("%s has no test of %s", name, bug)
+			}
+			for _, test := range tests {
+				if named[test] != "" {
+					t.Errorf("%s is named twice", test)
+				}
+				named[test] = bug
+				if marked[test] != bug {
+					t.Errorf("%s has %s as open, but %s is not marked", name, bug, test)
+				}
+			}
 		}
 	}
 	for test, bug := range marked {
 		if named[test] != bug {
-			t.Errorf("docs/known-issues.md lacks %s, with %s", bug, test)
-		}
-	}
-	for test, bug := range named {
-		if marked[test] != bug {
-			t.Errorf("docs/known-issues.md has %s as open, but %s is not marked", bug, test)
+			t.Errorf("neither %s nor %s has %s, with %s", issues, limits, bug, test)
 		}
 	}
 }
