@@ -3,9 +3,6 @@ package rules
 // This file is what the reports of former and new members count for. See docs/protocol-rosters.md.
 
 import (
-	"errors"
-	"slices"
-
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -80,24 +77,6 @@ func (v *Version) JoinedAfter(scheme evidence.Scheme, holder roster.ID, countedI
 	known := v.known()
 	then := known[governingIn(known, countedIn)]
 	return holder >= then.NextID && !then.PolicyUnder(v.Genesis).Trusts(genesis.AnyClaims)
-}
-
-// checkHolders returns why a proof names a holder that the bar does not allow for, or one relay under two ids.
-func (v *Version) checkHolders(p Proof) error {
-	relays := p.Holders()
-	for i, r := range p.Reports {
-		if v.JoinedAfter(p.Item.Scheme(), r.Holder, p.CountedIn) {
-			return errors.New("a proof has the claim of a peer that joined after its epoch")
-		}
-		if v.Roster.Former != nil && v.outlivesKey(v.SigningOf(r), p.CountedIn) {
-			return errors.New("a proof has an old claim under a key that has left the roster")
-		}
-		relays[i] = v.Roster.LatestID(r.Holder)
-	}
-	if slices.Sort(relays); len(slices.Compact(relays)) < len(p.Reports) {
-		return errors.New("a proof names one relay under two ids")
-	}
-	return nil
 }
 
 // formerHolders returns the most holders that can count besides the members.

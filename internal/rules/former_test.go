@@ -97,35 +97,6 @@ func TestNewcomersCannotBackdateClaimsToALowerBar(t *testing.T) {
 	}
 }
 
-// Peer 1 leaves in epoch 20, and peer 2 replaces its key. Their keys go on signing.
-func TestAnOverdueReportIsNotFiledAndLingersNoLongerThanABackdatedOne(t *testing.T) {
-	v := rulestest.NewDistrustful(sigtest.Backend{}, 9, sixtyEpochs).Next(20, swap(0, 1), func(d *roster.Draft) {
-		_ = d.Rekey(2, sig.PublicKey{1}, sig.VoteKey{1})
-	})
-	item := rulestest.ItemOf(evidence.Claim, 1)
-	proves := func(r evidence.Report, epoch uint64) bool {
-		reports := []evidence.Report{r, v.Report(item, 3, epoch), v.Report(item, 4, epoch), v.Report(item, 5, epoch)}
-		return v.CheckProof(rules.Proof{Item: item, CountedIn: epoch, Reports: reports}) == nil
-	}
-	filed := func(r evidence.Report) bool {
-		return v.Forgeries(rules.Filing{Epoch: 25, Committee: v.Assign(r.Item).Home, Reports: []evidence.Report{r}}) == nil
-	}
-	for _, holder := range []roster.ID{1, 2} {
-		overdue, backdated := v.Report(item, holder, 25).UnderFormerKey(), v.Report(item, holder, 19)
-		for epoch, want := range map[uint64]bool{25: true, 31: true, 32: false} {
-			if proves(overdue, epoch) != want || proves(backdated, epoch) != want {
-				t.Errorf("peer %d, epoch %d: the overdue claim proves %v, the backdated one %v", holder, epoch, proves(overdue, epoch), proves(backdated, epoch))
-			}
-		}
-		if filed(overdue) || v.CheckEvidence(v.Report(item, holder, 80).UnderFormerKey()) == nil || proves(rulestest.Forged(overdue), 25) {
-			t.Errorf("peer %d's overdue claim is filed, or is true a window later, or though it is forged", holder)
-		}
-	}
-	if filed(v.Report(rulestest.Item(1), 1, 25)) || proves(v.Report(item, 0, 25).UnderFormerKey(), 25) {
-		t.Error("a leaver's stamp is filed, or a peer that has lost no key has an overdue claim")
-	}
-}
-
 func TestAProofNamesNoRelayTwice(t *testing.T) {
 	first := rulestest.New(7, sixtyEpochs)
 	was, _ := first.Roster.Member(6)

@@ -23,25 +23,14 @@ func entryOf(item evidence.Item, heldIn uint64, count int, juryEpoch uint64) Ent
 	return Entry{Item: item, Count: count, CountedIn: heldIn}
 }
 
-// lastCounted returns a proof's epoch. For a late one it returns the last, up to its jury's, in which all its reports still count.
-func (v *Version) lastCounted(p Proof) uint64 {
-	if !p.Late() {
-		return p.CountedIn
+// EntryAt returns what the jury of an epoch lists for a count of reports, the oldest of which has some date.
+// If it is late, it counts in the last epoch, up to the jury's, in which all those reports still do.
+func (v *Version) EntryAt(counted Entry, oldest, juryEpoch uint64) Entry {
+	heldIn := counted.CountedIn
+	if juryEpoch > heldIn+Window {
+		heldIn = max(heldIn, min(juryEpoch, oldest+v.Reach()))
 	}
-	last := p.HeardIn
-	for _, r := range p.Reports {
-		last = min(last, v.EpochOf(r.Original())+v.Reach())
-	}
-	return max(last, p.CountedIn)
-}
-
-// judging returns the rules for a proof's reports. A late proof's fresh ones may be from any time before the version.
-// So may those of an open epoch before it, which renewals can bring.
-func (v *Version) judging(p Proof) *Version {
-	if !p.Late() && p.CountedIn >= v.Roster.FromEpoch {
-		return v
-	}
-	return v.takingFrom(Before(p.CountedIn, Hold-1))
+	return entryOf(counted.Item, heldIn, counted.Count, juryEpoch)
 }
 
 // Lately returns the rules for a report that is to be renewed. It too may be from any time before the version.
@@ -49,11 +38,11 @@ func (v *Version) Lately(r evidence.Report) *Version { return v.takingFrom(v.Epo
 
 func (v *Version) takingFrom(epoch uint64) *Version {
 	late := *v
-	late.lateFrom = max(1, epoch)
+	late.judged = max(1, epoch)
 	return &late
 }
 
-func (v *Version) takesLate(dated uint64) bool { return v.lateFrom != 0 && dated >= v.lateFrom }
+func (v *Version) takesLate(dated uint64) bool { return v.judged != 0 && dated >= v.judged }
 
 // TrueIn returns those of a proof's reports that are true, and count in its epoch.
 func (v *Version) TrueIn(p Proof) []evidence.Report {

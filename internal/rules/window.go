@@ -5,6 +5,8 @@ package rules
 import (
 	"errors"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -13,8 +15,27 @@ import (
 // Reach returns the counting window: in how many epochs after that of its date a report counts. It is at least Hold - 1.
 func (v *Version) Reach() uint64 { return v.Roster.WindowEpochs(v.Genesis.Epoch) }
 
-// Counts says whether a report that is dated in one epoch counts in another.
-func (v *Version) Counts(dated, epoch uint64) bool { return dated <= epoch && epoch-dated <= v.Reach() }
+// FirstCounted returns the first date that counts in an epoch, by the window of the roster that governed it.
+// So a longer window brings back no report that had expired.
+func (v *Version) FirstCounted(epoch uint64) uint64 {
+	r := v.rosterOf(epoch)
+	first := max(1, Before(epoch, r.WindowEpochs(v.Genesis.Epoch)))
+	if epoch < r.FromEpoch {
+		return first
+	}
+	return max(first, r.FirstDate(v.Genesis.Epoch))
+}
+
+// rosterOf returns the roster that governed an epoch, among this version's and those before it; or the oldest that is known.
+func (v *Version) rosterOf(epoch uint64) *roster.Roster {
+	if v.Previous == nil || epoch >= v.Roster.FromEpoch {
+		return v.Roster
+	}
+	if len(v.Earlier) == 0 || epoch >= v.Previous.FromEpoch {
+		return v.Previous
+	}
+	return v.Earlier[governingIn(v.Earlier, epoch)]
+}
 
 // Fresh says whether a report that counts in an epoch is dated in that one, or the one before.
 func (v *Version) Fresh(r evidence.Report, epoch uint64) bool { return v.EpochOf(r)+Hold > epoch }
@@ -62,11 +83,9 @@ func (v *Version) Payer(holder roster.ID, old bool) roster.ID {
 
 // Payers is [Proof.Holders] by the names under which they pay.
 func (v *Version) Payers(p Proof) []roster.ID {
-	payers := make([]roster.ID, len(p.Reports))
-	for i, r := range p.Reports {
-		payers[i] = v.Payer(r.Holder, v.Roster.Sizes.Window.Seconds > 0 && !v.Fresh(r, p.CountedIn))
-	}
-	return payers
+	return lo.Map(v.voices(p), func(h voice, _ int) roster.ID {
+		return v.Payer(h.holder, v.Roster.Sizes.Window.Seconds > 0 && !h.fresh)
+	})
 }
 
 // SignerOf returns the key that must have signed a report, and whether the report is otherwise true.
@@ -80,7 +99,7 @@ func (v *Version) Truths(reports []evidence.Report) []bool {
 	truths, signatures := make([]bool, len(reports)), make([][]check, len(reports))
 	for i, r := range reports {
 		if c, err := v.signature(r); err == nil && v.Sampled(r) {
-			truths[i], signatures[i] = true, []check{{c, r}}
+			truths[i], signatures[i] = true, []check{{signature: c, report: r}}
 		}
 	}
 	for _, i := range v.findFalse(signatures) {
