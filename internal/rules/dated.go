@@ -106,24 +106,29 @@ func (v *Version) hold(checks []check) bool {
 	return true
 }
 
-// withLostKey returns a check's signature, under the key that a claim's holder had just lost if that is the one which made it.
+// withLostKey returns a check's signature, under the key that its holder had just lost if that is the one which made it.
 func (v *Version) withLostKey(c check) sig.Claim {
-	s := v.SigningOf(c.report)
-	if s.Scheme != evidence.Claim || s.keyAhead() > 0 {
-		return c.signature
-	}
-	lost, _, had := lo.FindLastIndexOf(v.keysOf(s.Holder), func(k tenure) bool { return k.until <= s.Dated })
-	if !had || s.Dated >= lost.until+v.grace() {
-		return c.signature
-	}
-	// In a proof it could give a second ticket, or pass for a key that the bar allows for.
-	if c.judged != 0 && (v.DrawsTickets() || !v.allowsFor(s.Holder, lost, c.judged)) {
-		return c.signature
-	}
-	if then := c.report.SignedBy(lost.key); v.Network.VerifyAll([]sig.Claim{then}) {
-		return then
+	if lost, signed := v.lostKeyOf(c.report); signed && (c.judged == 0 || v.lostKeyProves(c.report.Holder, lost, c.judged)) {
+		return c.report.SignedBy(lost.key)
 	}
 	return c.signature
+}
+
+// lostKeyOf says whether a claim was signed with the key that its holder had just lost. Nothing but the signature shows that.
+func (v *Version) lostKeyOf(r evidence.Report) (lost tenure, signed bool) {
+	s := v.SigningOf(r)
+	if s.Scheme != evidence.Claim || s.keyAhead() > 0 {
+		return lost, false
+	}
+	keys := v.keysOf(s.Holder)
+	replaced := keys[:len(keys)-len(keys.from(s.Dated))]
+	lost, had := lo.Last(replaced)
+	return lost, had && s.Dated < lost.until+v.grace() && v.Network.VerifyAll([]sig.Claim{r.SignedBy(lost.key)})
+}
+
+// lostKeyProves says whether a proof may have such a claim. Its ticket would be its holder's second.
+func (v *Version) lostKeyProves(holder roster.ID, lost tenure, epoch uint64) bool {
+	return !v.DrawsTickets() && v.allowsFor(holder, lost, epoch)
 }
 
 // judging returns the rules for a proof's reports, among which the keys that the bar no longer allows for have no place.
@@ -135,7 +140,15 @@ func (v *Version) judging(p Proof) *Version {
 
 // MayProve says whether a proof of an epoch may have a true report, before the jury of another.
 // The bar allows for the liars of recent rosters only, and a key that has left the roster may be anyone's, and sign with any date.
-func (v *Version) MayProve(s Signing, countedIn, juryEpoch uint64) bool {
+func (v *Version) MayProve(r evidence.Report, countedIn, juryEpoch uint64) bool {
+	if lost, signed := v.lostKeyOf(r); signed && !v.lostKeyProves(r.Holder, lost, max(countedIn, juryEpoch)) {
+		return false
+	}
+	return v.mayProve(v.SigningOf(r), countedIn, juryEpoch)
+}
+
+// mayProve is as much of MayProve as needs no signature.
+func (v *Version) mayProve(s Signing, countedIn, juryEpoch uint64) bool {
 	if s.Scheme != evidence.Claim {
 		return true
 	}
@@ -174,7 +187,7 @@ func (v *Version) checkReports(p Proof) error {
 		if i > 0 && InProofOrder(p.Reports[i-1], r) >= 0 {
 			return errors.New("a proof's holders are repeated or out of order")
 		}
-		if !v.MayProve(v.SigningOf(r), p.CountedIn, p.HeardIn) {
+		if !v.mayProve(v.SigningOf(r), p.CountedIn, p.HeardIn) {
 			return errors.New("a proof has a claim under a key that has left the roster, or of a peer that joined after its epoch")
 		}
 	}

@@ -74,6 +74,9 @@ func TestWhatIsTrueAndWhatProves(t *testing.T) {
 		if isTrue, proves := v.CheckEvidence(tc.claim) == nil, v.VerifyProofs(proof)[0].Valid(); isTrue != tc.isTrue || proves != tc.proves {
 			t.Errorf("%s: is true %v, proves %v", tc.name, isTrue, proves)
 		}
+		if counts := v.Counts(v.EpochOf(tc.claim), tc.countedIn); tc.isTrue && counts && v.MayProve(tc.claim, tc.countedIn, 0) != tc.proves {
+			t.Errorf("%s: a prover and a juror disagree", tc.name)
+		}
 	}
 }
 

@@ -1,0 +1,221 @@
+//go:build streams
+
+package prover
+
+// This file finds who holds an item in each epoch: roughly from the index, or exactly from the reports.
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/samber/lo"
+
+	"tallyfold.org/tallyfold/internal/core/shelf"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// A dossier is an item's rows, oldest first. It is good until the next look.
+//
+// Unless it is read, it takes every row for one that a proof may have, with the lowest ticket. So it errs only towards a proof.
+type dossier struct {
+	*watch
+	rules   *rules.Version
+	shelves *shelf.Store
+	places  []shelf.Place
+	crowded bool // there are as many as a proof takes
+
+	// heardIn is the epoch of the jury for which it is read, or 0. read counts the rows.
+	heardIn uint64
+	read    *int
+}
+
+// A holder is one relay whose reports count in some epoch.
+type holder struct {
+	relay, payer roster.ID
+	fresh        bool
+	ticket       evidence.Ticket
+	// places are its rows that are yet to be read, newest first. A proof has all of its rows that have been.
+	places []shelf.Place
+	rows   []row
+}
+
+type row struct {
+	shelf.Place
+	evidence.Report
+}
+
+func (p *Prover) look(w *watch) dossier {
+	p.places = slices.DeleteFunc(p.shelves.Find(w.item, p.places[:0]), func(at shelf.Place) bool { return w.spoiled[at] })
+	return dossier{watch: w, rules: p.seat.Rules, shelves: p.shelves, places: p.places, crowded: len(p.places) >= p.seat.Sizes().Need}
+}
+
+func (d dossier) readFor(juryEpoch uint64) dossier {
+	d.heardIn, d.read = juryEpoch, new(int)
+	return d
+}
+
+func (d dossier) newest() uint64 {
+	if len(d.places) == 0 {
+		return 0
+	}
+	return d.places[len(d.places)-1].Epoch
+}
+
+// before returns how many rows are dated before an epoch.
+func (d dossier) before(epoch uint64) int {
+	return sort.Search(len(d.places), func(i int) bool { return d.places[i].Epoch >= epoch })
+}
+
+// epochs yields those from one on in which the item has a report, the newest first, each with the most holders that it can have.
+func (d dossier) epochs(from uint64) iter.Seq2[uint64, int] {
+	return func(yield func(uint64, int) bool) {
+		rowsOf := map[roster.ID]int{}
+		start, end := len(d.places), len(d.places) // of the rows in the window
+		for end > 0 && d.places[end-1].Epoch >= from {
+			epoch := d.places[end-1].Epoch
+			for first := d.before(d.rules.FirstCounted(epoch)); start > first; start-- {
+				rowsOf[d.places[start-1].Holder]++
+			}
+			if !yield(epoch, len(rowsOf)) {
+				return
+			}
+			for ; end > 0 && d.places[end-1].Epoch == epoch; end-- {
+				id := d.places[end-1].Holder
+				if rowsOf[id]--; rowsOf[id] <= 0 {
+					delete(rowsOf, id)
+				}
+			}
+		}
+	}
+}
+
+// holders returns those that a proof of an epoch may have.
+func (d dossier) holders(countedIn uint64) (holders []holder) {
+	v, places := d.rules, map[roster.ID][]shelf.Place{}
+	for _, at := range slices.Backward(d.places[d.before(v.FirstCounted(countedIn)):d.before(countedIn+1)]) {
+		relay := v.RelayOf(at.Holder)
+		if places[relay] == nil {
+			holders = append(holders, holder{relay: relay})
+		}
+		places[relay] = append(places[relay], at)
+	}
+	kept := holders[:0]
+	for _, h := range holders {
+		h.places = places[h.relay]
+		dated := h.places[0].Epoch
+		if d.heardIn != 0 {
+			first, found := d.next(&h, countedIn)
+			if !found {
+				continue
+			}
+			h.rows, h.ticket, dated = []row{first}, v.TicketOf(first.Report), first.Epoch
+		}
+		h.fresh = dated+rules.Hold > countedIn
+		h.payer = v.Payer(h.relay, !h.fresh)
+		kept = append(kept, h)
+	}
+	return kept
+}
+
+// next reads on to a holder's next report that a proof of an epoch may have. It does not verify that.
+func (d dossier) next(h *holder, countedIn uint64) (row, bool) {
+	for len(h.places) > 0 {
+		at := h.places[0]
+		h.places = h.places[1:]
+		*d.read++
+		record, intact := d.shelves.Read(at.Epoch, at.At)
+		r := record.Entry.Report
+		if !intact || r.Item != d.item {
+			continue
+		}
+		if _, wellFormed := d.rules.SignerOf(r); wellFormed && d.rules.Sampled(r) && d.rules.MayProve(r, countedIn, d.heardIn) {
+			r.Evidence = slices.Clone(r.Evidence)
+			return row{at, r}, true
+		}
+	}
+	return row{}, false
+}
+
+// lead moves to the front the first holders that a proof cannot do without, and says whether there are such.
+// One has a report of the proof's epoch or the one before, and they have stamps of enough sources. The rest keep their order.
+// So whatever a proof prefers, it is valid however short it is cut.
+func (d dossier) lead(holders []holder, countedIn uint64) bool {
+	fresh := slices.IndexFunc(holders, func(h holder) bool { return h.fresh })
+	if fresh < 0 {
+		return false
+	}
+	promote(holders[:fresh+1])
+	return d.heardIn == 0 || d.leadSources(holders, countedIn)
+}
+
+// leadSources reads further stamps only if those that have been read are of too few sources.
+func (d dossier) leadSources(holders []holder, countedIn uint64) bool {
+	var seen [genesis.MaxSources + 1]bool
+	missing, leaders := d.rules.LeastSources(d.item, countedIn), 0
+	adds := func(r row) bool {
+		if missing == 0 || seen[r.Source()] {
+			return false
+		}
+		seen[r.Source()] = true
+		missing--
+		return true
+	}
+	leads := func(i int) {
+		if i >= leaders {
+			promote(holders[leaders : i+1])
+			leaders++
+		}
+	}
+	for i := 0; i < len(holders) && missing > 0; i++ {
+		if lo.CountBy(holders[i].rows, adds) > 0 {
+			leads(i)
+		}
+	}
+	for i := 0; i < len(holders) && missing > 0; i++ {
+		h, before := &holders[i], missing
+		for missing > 0 && len(h.places) > 0 {
+			if r, found := d.next(h, countedIn); found && adds(r) {
+				h.rows = append(h.rows, r)
+			}
+		}
+		if missing < before {
+			leads(i)
+		}
+	}
+	return missing == 0
+}
+
+// promote moves the last holder to the front.
+func promote(holders []holder) {
+	last := holders[len(holders)-1]
+	copy(holders[1:], holders)
+	holders[0] = last
+}
+
+// highest returns the count that the lowest tickets of some holders prove, and as many of those as it takes. It returns 0 if they make no proof.
+func (d dossier) highest(holders []holder, countedIn uint64) (count int, named []holder) {
+	holders = slices.SortedFunc(slices.Values(holders), byTicket)
+	if least, _ := d.rules.Least(countedIn); len(holders) < least || !d.lead(holders, countedIn) {
+		return 0, nil
+	}
+	room := d.rules.LongestProof()
+	for i, h := range holders {
+		if room -= max(1, len(h.rows)); room < 0 {
+			holders = holders[:i]
+			break
+		}
+	}
+	count, enough := rules.CountOf(d.rules, holders, ticketOf)
+	return count, holders[:enough]
+}
+
+func ticketOf(h holder) evidence.Ticket { return h.ticket }
+
+func byTicket(a, b holder) int {
+	return cmp.Or(cmp.Compare(a.ticket, b.ticket), cmp.Compare(a.relay, b.relay))
+}

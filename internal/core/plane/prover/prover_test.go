@@ -1,0 +1,198 @@
+//go:build streams
+
+package prover_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/list"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/plane/prover"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/core/route"
+	"tallyfold.org/tallyfold/internal/core/shelf"
+	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig/sigtest"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// A court has one prover, and a jury that requests every offer and lists every valid proof at once.
+type court struct {
+	*rulestest.Network
+	t       *testing.T
+	now     role.Moment
+	shelves *shelf.Store
+	list    *list.List
+	prover  *prover.Prover
+
+	deaf             bool
+	verified, listed int
+}
+
+func tenEpochs(s *roster.Sizes) { s.Window.Seconds = 600 }
+
+func newCourt(t *testing.T, n *rulestest.Network, epoch uint64) *court {
+	c := &court{Network: n, t: t, list: list.New(), shelves: rulestest.Must(shelf.Open(store.New(&rulestest.Log{})))}
+	c.now = role.Moment{Time: clock.Time{Wall: n.Genesis.StartOf(epoch), Mono: time.Second}, Epoch: epoch, Connected: true}
+	c.list.KeepLapsed(1)
+	for followed := range epoch + 1 {
+		c.list.Follow(followed, true)
+	}
+	c.restart()
+	return c
+}
+
+func (c *court) restart() {
+	seat := role.Seat{Rules: c.Version, Router: route.NewRouter(c.Layout, 0), Key: c.Key(0)}
+	c.prover = prover.New(seat, c.shelves, func(reports []evidence.Report) []bool {
+		c.verified += len(reports)
+		return c.Truths(reports)
+	}, c.list)
+}
+
+func (c *court) keep(reports ...evidence.Report) {
+	for _, r := range reports {
+		if _, rows, _ := c.shelves.Append(c.EpochOf(r), shelf.Entry{Report: r, Kept: true}); rows >= c.Roster.Sizes.Need {
+			c.prover.TakeGrowth(c.now, role.Growth{Item: r.Item, Epoch: c.EpochOf(r)})
+		}
+	}
+}
+
+func (c *court) run(span time.Duration) {
+	for end := c.now.Mono + span; c.now.Mono < end; {
+		c.now.Time = c.now.Add(params.Tick)
+		c.now.Epoch = c.Genesis.EpochAt(c.now.Wall)
+		c.list.Follow(c.now.Epoch, true)
+		c.list.Expire(rules.Before(c.now.Epoch, rules.Retain))
+		for _, m := range c.prover.Tick(c.now, c.Juries) {
+			c.hear(m)
+		}
+	}
+}
+
+func (c *court) hear(m wire.Message) {
+	if c.deaf {
+		return
+	}
+	if m.Kind == wire.Offer {
+		request := wire.Message{Kind: wire.Request, Period: m.Period, Body: rulestest.Must(c.ReadOffer(m)).Item.Pack(nil)}
+		proofs, _ := c.prover.TakeRequest(request.Along(m.Path, m.To, m.Origin))
+		for _, proof := range proofs {
+			c.hear(proof)
+		}
+		return
+	}
+	proof, err := c.ReadProof(m)
+	verdict := c.VerifyProofs(proof)[0]
+	if err != nil || !verdict.Valid() {
+		c.t.Fatalf("a juror would ban the prover: %v, %v", err, c.CheckProof(proof))
+	}
+	if !c.list.Has(verdict.Entry()) {
+		c.list.Add(verdict.Entry())
+		c.listed++
+	}
+}
+
+// best counts the holders of an epoch that has a report, without the prover's code.
+func best(reports []evidence.Report, c *court, epoch uint64) int {
+	holders, sources := map[roster.ID]bool{}, map[int]bool{}
+	for _, r := range reports {
+		if dated := c.EpochOf(r); dated <= epoch && epoch <= dated+c.Reach() {
+			holders[r.Holder], sources[r.Source()] = true, true
+		}
+	}
+	if len(holders) < c.Roster.Sizes.Need || len(sources) < 2 {
+		return 0
+	}
+	return len(holders)
+}
+
+func TestWhatIsListedDependsOnlyOnTheReports(t *testing.T) {
+	network, item, due := rulestest.NewDistrustful(sigtest.Backend{}, 9, tenEpochs), rulestest.Item(1), 0
+	for seed := range uint64(60) {
+		random, c := rand.New(rand.NewPCG(seed, 0)), newCourt(t, network, 40)
+		var reports []evidence.Report
+		for range 4 + random.IntN(10) {
+			r := c.StampBy(random.IntN(5)/4, item, roster.ID(random.IntN(9)), 15+random.Uint64N(26))
+			reports, c.deaf = append(reports, r), random.IntN(3) == 0
+			c.keep(r, rulestest.Forged(c.StampBy(2, item, roster.ID(random.IntN(9)), c.EpochOf(r))))
+			c.run(time.Duration(random.IntN(20)) * time.Second)
+			if random.IntN(4) == 0 {
+				c.restart()
+			}
+		}
+		c.deaf = false
+		c.run(2 * rulestest.Epoch)
+		most := 0
+		for _, r := range reports {
+			want := best(reports, c, c.EpochOf(r))
+			if most = max(most, want); 5*c.list.Had(item, c.EpochOf(r)) < 4*want {
+				t.Errorf("seed %d: epoch %d has %d holders, and the list has had %d", seed, c.EpochOf(r), want, c.list.Had(item, c.EpochOf(r)))
+			}
+		}
+		if due += min(1, most); c.list.Had(item, 0) > most {
+			t.Errorf("seed %d: %d holders are listed as %d", seed, most, c.list.Had(item, 0))
+		}
+		listed := c.listed
+		c.restart()
+		if c.run(6 * rulestest.Epoch); c.listed > listed {
+			t.Errorf("seed %d: a restart repeated a listing", seed)
+		}
+	}
+	if due < 15 {
+		t.Errorf("only %d seeds had anything to list", due)
+	}
+}
+
+func TestAHoldersOldStampGivesItsSource(t *testing.T) {
+	c, item := newCourt(t, rulestest.NewDistrustful(sigtest.Backend{}, 9, tenEpochs), 20), rulestest.Item(1)
+	c.keep(c.StampBy(1, item, 0, 11), c.StampBy(0, item, 1, 12), c.StampBy(0, item, 2, 13), c.StampBy(0, item, 0, 20), c.StampBy(0, item, 3, 14))
+	if c.run(time.Second); c.list.Had(item, 20) != 4 {
+		t.Errorf("the count is %d", c.list.Had(item, 20))
+	}
+}
+
+// Five liars of fifteen share their fakes, more than any queue holds.
+func TestAFloodCostsAFixedShareAndDelaysNoQuietItem(t *testing.T) {
+	network := rulestest.New(15, func(s *roster.Sizes) { s.PlannedListings = 5 })
+	var verified []int
+	for _, perSecond := range []int{500, 2000} {
+		c, fake := newCourt(t, network, 5), 1000
+		for second := range 40 {
+			for range perSecond {
+				fake++
+				c.keep(c.Reports(rulestest.ItemOf(evidence.Claim, fake), 5, 5)...)
+			}
+			real := rulestest.ItemOf(evidence.Claim, second)
+			c.keep(c.Reports(real, 15, 5)[5+second%6:][:4]...)
+			if c.run(time.Second); c.list.Had(real, 5) != 4 {
+				t.Errorf("under %d fakes a second, the item of second %d is not listed within it", perSecond, second)
+			}
+		}
+		verified = append(verified, c.verified)
+	}
+	if t.Log(verified); slices.Max(verified) > slices.Min(verified)*5/4 {
+		t.Errorf("four times the flood has %d reports verified, and not %d", verified[1], verified[0])
+	}
+}
+
+func TestItemsThatLostTheirTurnsAreFoundAgain(t *testing.T) {
+	const items = 40_000
+	c := newCourt(t, rulestest.New(7, func(s *roster.Sizes) { s.PlannedListings = 100 }), 5)
+	c.run(time.Second)
+	for number := range items {
+		c.keep(c.Reports(rulestest.Item(number), 4, 5)...)
+	}
+	c.run(8 * rulestest.Epoch)
+	if dropped := c.prover.Queues()[0].Dropped; dropped == 0 || c.listed != items {
+		t.Errorf("%d lost their turns, and %d of %d are listed", dropped, c.listed, items)
+	}
+}

@@ -1,0 +1,129 @@
+//go:build streams
+
+package prover
+
+// Liars can make any number of true items, but only with their own names as holders. So items wait by the price of their
+// quietest holders, and the loud go only as fast as the ration allows. A flood then costs a fixed share, however large it is.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/samber/lo"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/core/shelf"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// quietest returns those by whom a plan is priced. Loud liars who join an item must not hold it back.
+func (p *Prover) quietest(next plan) []roster.ID {
+	payers := payersOf(next.all)
+	slices.SortFunc(payers, p.ration.Quieter)
+	return slices.Clone(payers[:p.seat.Sizes().Need])
+}
+
+func payersOf(holders []holder) []roster.ID {
+	return lo.Map(holders, func(h holder, _ int) roster.ID { return h.payer })
+}
+
+func (p *Prover) queueFor(w *watch, next plan) *flow.Ranked[*turn] {
+	switch {
+	case next.doubtful:
+		return p.doubtful
+	case next.late:
+		return p.late
+	case next.urgent() && w.tries == 0:
+		return p.firsts
+	}
+	return p.repeats
+}
+
+// enqueue gives a watch a turn. The dearest lose theirs if the queue is full. They are kept for a moment, since more of their reports may be coming.
+func (p *Prover) enqueue(now role.Moment, t *turn, queue *flow.Ranked[*turn]) {
+	t.turn = t
+	for _, lost := range queue.Push(p.ration.Price(now.Mono, t.payers), 0, t, 128+4*len(t.payers)) {
+		if lost.turn == lost {
+			lost.turn, lost.parked = nil, true
+			p.reviewBy(now, lost.watch, now.Mono+params.Turn(p.seat.EpochLength()))
+		}
+	}
+}
+
+// serve proves the items whose turn it is, as far as the tick and the ration allow.
+func (p *Prover) serve(now role.Moment, juries func(epoch uint64) []*rules.Jury) (out []wire.Message) {
+	rows := now.Budget(params.TickReports)
+	price := func(t *turn) float64 { return p.ration.Price(now.Mono, t.payers) }
+	serve := func(queue *flow.Ranked[*turn], admits func(time.Duration, float64) bool) {
+		queue.Serve(params.TickLooks(p.seat.Sizes().Need), price, func(t *turn, price float64) bool {
+			if t.turn != t {
+				return true
+			}
+			if rows <= 0 || !admits(now.Mono, price) {
+				return false
+			}
+			t.turn = nil
+			d := p.look(t.watch).readFor(p.juryEpoch(now, 0) + 1) // It may be handed to the next jury.
+			if next, found := p.due(now, d); found {
+				out = append(out, p.prove(now, d, next, juries)...)
+			}
+			rows -= 1 + *d.read
+			return true
+		})
+	}
+	admitsLate := func(now time.Duration, price float64) bool {
+		return p.ration.Admits(now, price) && p.lateness.Take(now)
+	}
+	serve(p.firsts, p.ration.Tolerates) // A jury sees more items, and so knows better who is loud.
+	serve(p.repeats, p.ration.Admits)
+	serve(p.late, admitsLate)
+	serve(p.doubtful, admitsLate)
+	return out
+}
+
+// A sweep looks at every item that the index has enough rows of, the newest first.
+type sweep struct {
+	// due says that some item may have no watch, and need one.
+	due    bool
+	left   []shelf.Place
+	nextAt time.Duration
+}
+
+func (p *Prover) sweepOn(now role.Moment) {
+	s := &p.sweep
+	if len(s.left) == 0 && s.due && now.Mono >= s.nextAt {
+		*s = sweep{left: slices.Collect(p.shelves.Crowded(p.seat.Sizes().Need)), nextAt: now.Mono + p.seat.EpochLength()}
+	}
+	const reading = 16 // as many rows of the index take as long
+	for rows := now.Budget(params.TickReports); rows > 0 && len(s.left) > 0; rows -= reading {
+		place := s.left[0]
+		s.left = s.left[1:]
+		if record, intact := p.shelves.Read(place.Epoch, place.At); intact {
+			rows -= p.recall(now, record.Entry.Report)
+		}
+	}
+	if len(s.left) == 0 {
+		s.left = nil // So that it can be freed.
+	}
+}
+
+// recall has all of an item's epochs looked at, and returns how many rows that took now.
+func (p *Prover) recall(now role.Moment, r evidence.Report) (rows int) {
+	_, watched := p.watches[r.Item]
+	w := p.watch(now, r.Item, 0)
+	if watched {
+		return 0
+	}
+	w.settleBy, w.recountAt = now.Mono, now.Mono+params.Lag // The list may be on its way.
+	return p.review(now, w)
+}
+
+// Queues describes the items that wait for a proof.
+func (p *Prover) Queues() []flow.Queue {
+	return []flow.Queue{p.firsts.State("to_prove"), p.repeats.State("to_prove_again"), p.late.State("to_prove_late"), p.doubtful.State("to_prove_in_doubt")}
+}
