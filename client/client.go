@@ -133,6 +133,11 @@ func (c *Client) Changes(ctx context.Context, cursor string, wait time.Duration)
 	return get[Changes](ctx, c, "/v1/changes"+query("cursor", cursor, "wait", wait.String()))
 }
 
+// Certified returns the items that have become certified since cursor, waiting up to wait for one.
+func (c *Client) Certified(ctx context.Context, cursor string, wait time.Duration) (Certified, error) {
+	return get[Certified](ctx, c, "/v1/certified"+query("cursor", cursor, "wait", wait.String()))
+}
+
 // Certificate returns what shows that an item is listed.
 func (c *Client) Certificate(ctx context.Context, fingerprint, scheme string) (Certificate, error) {
 	return get[Certificate](ctx, c, "/v1/items/"+url.PathEscape(fingerprint)+"/certificate"+query("scheme", scheme))

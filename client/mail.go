@@ -73,7 +73,7 @@ type Finding struct {
 	Reason      string  `json:"reason,omitempty" doc:"If it is allowed, the kind of entry; if uncounted, why."`
 	Fingerprint string  `json:"fingerprint,omitempty" doc:"The key that is or was listed, or else the first."`
 	Scheme      string  `json:"scheme,omitempty"`
-	Count       int     `json:"count,omitempty" doc:"If it is listed now, the key's number of holders."`
+	Count       int     `json:"count,omitempty" doc:"If it is listed now, the key's number of holders. One that is only certified has none, and refuses no mail."`
 	Whole       string  `json:"whole,omitempty" doc:"If it could become spam, how the key of its whole begins."`
 	AlsoClaimed bool    `json:"also_claimed,omitempty" doc:"It is spam by stamps, and claims list it now too."`
 	AgeSeconds  int64   `json:"age_s,omitempty" doc:"If it was listed earlier, how long ago the key was last counted."`

@@ -52,17 +52,21 @@ type Verdict struct {
 	LateBy       uint64  `json:"late_by,omitempty" doc:"The listing came so many epochs after counted_in, and lapses as much later. Absent if it came within two."`
 	Cleared      bool    `json:"cleared,omitempty" doc:"The network's operators have asked that it score nothing. Its status, count and memory stay true."`
 	Allowed      bool    `json:"allowed,omitempty" doc:"The network lists the item, and this node's allow list overrides that."`
-	Remembered   *Memory `json:"remembered,omitempty" doc:"This node remembers that the item was listed. It is not listed now, or counting is behind."`
+	Remembered   *Memory `json:"remembered,omitempty" doc:"This node remembers that the item was listed. It is not listed now, or counting is behind, or it is only certified."`
 	MemoryUnread bool    `json:"memory_unread,omitempty" doc:"The node cannot tell whether the item was listed earlier: its disk was slow or failing, or it has yet to fetch what it missed."`
 }
 
 // Listed says whether the item is on the list, with either status.
 func (v Verdict) Listed() bool { return v.Status == Popular || v.Status == Reported }
 
-// Memory is what a node remembers of a listing that has lapsed.
+// Certified says whether the item will be listed once its lease is over.
+func (v Verdict) Certified() bool { return v.Remembered != nil && v.Remembered.Certified }
+
+// Memory is what a node remembers of a listing that has lapsed, or that it does not show yet.
 type Memory struct {
 	AgeSeconds int64 `json:"age_s" doc:"The time since the start of the last epoch in which it was counted."`
 	Reported   bool  `json:"reported,omitempty" doc:"It was only reported, and never popular. It weighs no more than it did then."`
+	Certified  bool  `json:"certified,omitempty" doc:"A jury has just certified it, and the listing waits for its lease. Score it as listed, and refuse no mail for it. A node that is cut off may still deny it."`
 }
 
 // Item answers GET /v1/items/{fingerprint}.
@@ -128,6 +132,13 @@ type Changes struct {
 	Cursor string  `json:"cursor" doc:"Where the next request goes on from."`
 	Reset  bool    `json:"reset" doc:"The cursor given was of no use: read all of /v1/popular, then go on from this one."`
 	Items  []Entry `json:"items"`
+}
+
+// Certified answers GET /v1/certified.
+type Certified struct {
+	Standing
+	Cursor string    `json:"cursor" doc:"Where the next request goes on from."`
+	Items  []Verdict `json:"items" doc:"The lookups of the items, but for those that are allowed or cleared."`
 }
 
 // Certificate answers GET /v1/items/{fingerprint}/certificate. It shows to

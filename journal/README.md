@@ -27,6 +27,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [refusing-any-relay](refusing-any-relay.md) | how a full node refuses mail, in whatever order its relay sends it |
 | [late-proofs](late-proofs.md) | a committee proves what is unlisted, however late |
 | [the-lease](the-lease.md) | why a new listing waits, and for how long |
+| [scoring-at-the-certificate](scoring-at-the-certificate.md) | mail is scored before the lease ends; three ways to shorten the lease that lost |
 | [what-protocol-7-costs](what-protocol-7-costs.md) | those two under `siege`, and the checks of long faults |
 | [popular-and-reported](popular-and-reported.md) | why claims are the default, with two statuses; and stamps need several sources |
 | [clearing](clearing.md) | one signed list for each signer, beside the core, to withdraw a wrong listing |

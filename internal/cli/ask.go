@@ -100,6 +100,9 @@ func describeResult(r client.Result) string {
 		}
 	default:
 		text = r.Status
+		if r.Certified() {
+			text += ", but certified: it scores already, and is listed once no node can deny it"
+		}
 	}
 	if r.Cleared {
 		text += "; cleared, so it scores nothing"

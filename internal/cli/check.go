@@ -80,6 +80,8 @@ func lookUp(ctx context.Context, c *client.Client, fingerprints []string, scheme
 func weight(r client.Result) int {
 	switch {
 	case r.Status == client.Popular, r.Allowed:
+		return 5
+	case r.Certified() && !r.Remembered.Reported:
 		return 4
 	case r.Remembered != nil && !r.Remembered.Reported:
 		return 3

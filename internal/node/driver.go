@@ -216,7 +216,7 @@ func (d *driver) publish(now clock.Time) {
 		standing.Withheld = cmp.Or(standing.Withheld, "a newer roster may have been missed")
 	}
 	d.standing.Store(&standing)
-	was, is := d.announced, news{standing.Epoch, d.list.Cursor(), cmp.Or(standing.Stale(now), d.list.Doubt().Why)}
+	was, is := d.announced, news{standing.Epoch, d.list.Cursor() + d.list.AwaitedCursor(), cmp.Or(standing.Stale(now), d.list.Doubt().Why)}
 	if is == was {
 		return
 	}

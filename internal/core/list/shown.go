@@ -90,7 +90,7 @@ func (l *List) bestShown(k key) (Entry, bool) {
 	return e, e.Count > 0
 }
 
-// Certified is Lookup among all entries, held or shown. No client may be answered by it.
+// Certified is Lookup among all entries, held or shown. No client may be given a status or a count by it.
 func (l *List) Certified(item evidence.Item) (Entry, bool) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()

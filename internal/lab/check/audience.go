@@ -109,7 +109,15 @@ func (a *audience) clone() *audience {
 // replay plays an item's sightings up to a time. From the first sighting on, or
 // sooner, it calls moved after each instant at which anything happened, until that returns false.
 func (r *run) replay(item history.ItemID, until Time, moved func(Time, *audience) bool) *audience {
+	return r.replayWith(item, nil, until, moved)
+}
+
+// replayWith also plays answers that called the item certified, each as a count of 1 at least.
+func (r *run) replayWith(item history.ItemID, certified []*history.Answer, until Time, moved func(Time, *audience) bool) *audience {
 	sightings, first := r.feed.sightings.of(item), until
+	if len(certified) > 0 {
+		first = min(first, certified[0].Received)
+	}
 	if len(sightings) > 0 {
 		first = min(first, r.feed.lists[sightings[0].list].Received)
 	}
@@ -124,6 +132,9 @@ func (r *run) replay(item history.ItemID, until Time, moved func(Time, *audience
 		if len(sightings) > 0 {
 			now = min(now, r.feed.lists[sightings[0].list].Received)
 		}
+		if len(certified) > 0 {
+			now = min(now, certified[0].Received)
+		}
 		if now > until || now == forever {
 			return a
 		}
@@ -135,6 +146,11 @@ func (r *run) replay(item history.ItemID, until Time, moved func(Time, *audience
 			v := a.peers[peer]
 			v.count = r.Entries[sightings[0].entry].Count
 			a.set(peer, v)
+		}
+		for ; len(certified) > 0 && certified[0].Received == now; certified = certified[1:] {
+			v := a.peers[certified[0].Peer]
+			v.count = max(v.count, 1)
+			a.set(certified[0].Peer, v)
 		}
 		if !moved(now, a) {
 			return a

@@ -33,6 +33,7 @@ func Run(h *history.History) *Result {
 	r.checkHeals(res) // First, since a bad heal causes more violations than are kept.
 	r.checkPopular(res)
 	r.checkEntries(res)
+	r.checkCertified(res)
 	r.checkLookups(res)
 	r.checkDenials(res)
 	r.checkWhole(res)

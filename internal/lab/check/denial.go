@@ -57,7 +57,7 @@ func (r *run) judgeDenials(said []statement) []string {
 		switch {
 		case s.list != nil:
 			m.hearList(s.list)
-		case s.lookup.Status == "popular":
+		case s.lookup.Listed():
 			m.remember(s.lookup.Entry, s.Received)
 		case !s.Stale:
 			m.deny(s.lookup.Entry.Item, *s.Answer, fmt.Sprintf("%q at", s.lookup.Status))

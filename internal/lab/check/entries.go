@@ -32,7 +32,7 @@ func (r *run) checkEntries(res *Result) {
 		return // Nobody looked, so nothing was seen to stay off the lists.
 	}
 	for item := range history.ItemID(len(r.Items)) {
-		if len(r.feed.sightings.of(item)) == 0 && r.isRare(item) {
+		if len(r.feed.sightings.of(item)) == 0 && len(r.certified.of(item)) == 0 && r.isRare(item) {
 			res.judge(NotListed, "")
 		}
 	}

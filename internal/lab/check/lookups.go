@@ -9,7 +9,7 @@ import (
 // checkLookups checks that a lookup, on which a relay acts, says popular only on an entry that has not expired.
 func (r *run) checkLookups(res *Result) {
 	for _, l := range r.Lookups {
-		if !r.answered(l.Answer) || l.Stale || l.Status != "popular" {
+		if !r.answered(l.Answer) || l.Stale || !l.Listed() {
 			continue
 		}
 		if e := l.Entry; e.Count == 0 || r.expired(e, l.Epoch) {

@@ -29,7 +29,7 @@ func (r *run) measure(res *Result) {
 		flags[f.Why] = append(flags[f.Why], f)
 	}
 	owed := summarize(flags[0])
-	s.FlagS, s.NeverListed = owed.FlagS, owed.Items-owed.Listed
+	s.FlagS, s.ScoreS, s.NeverListed = owed.FlagS, owed.ScoreS, owed.Items-owed.Listed
 	s.Apart, s.Loud = summarize(flags[OutOfPlay]), summarize(flags[Loud])
 	s.ListingsPerS = listingRate(res.Flags, 0, min(Time(r.Header.Epochs)*r.Header.Epoch, r.watched))
 	if o := r.Header.Overload; o.From < o.To {
@@ -77,14 +77,14 @@ func (r *run) mailFlow() Span {
 
 func summarize(flags []Flag) Group {
 	g := Group{Items: len(flags)}
-	var seconds []float64
+	var seconds, scored []float64
 	for _, f := range flags {
-		seconds = append(seconds, f.Took.Seconds())
+		seconds, scored = append(seconds, f.Took.Seconds()), append(scored, f.Scored.Seconds())
 		if f.Listed {
 			g.Listed++
 		}
 	}
-	g.FlagS = percentiles(seconds)
+	g.FlagS, g.ScoreS = percentiles(seconds), percentiles(scored)
 	return g
 }
 

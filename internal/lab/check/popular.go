@@ -12,6 +12,7 @@ type Flag struct {
 	Item   history.ItemID
 	From   Time // when the trace made it popular
 	Took   Time // the whole rest of the run, unless Listed
+	Scored Time // as Took, but until they listed it or called it certified
 	Listed bool
 	Apart  bool   // it is reported apart from the rest,
 	Why    Reason // for this reason
@@ -150,6 +151,7 @@ func (r *run) timeToFlag(item history.ItemID, accepted Time, agreed agreement) F
 		end = r.watched
 	}
 	f.Took, f.Listed = end-f.From, listed
+	f.Scored = r.timeToScore(f)
 	return f
 }
 

@@ -100,6 +100,7 @@ type Summary struct {
 	Checked      Counts      `json:"checked"`
 	Violations   Counts      `json:"violations"`
 	FlagS        Percentiles `json:"flag_s"`
+	ScoreS       Percentiles `json:"score_s"`
 	SavedS       Percentiles `json:"saved_s"`
 	SavedShare   float64     `json:"saved_share"`
 	AfterHealS   Percentiles `json:"after_heal_s"`
@@ -161,6 +162,7 @@ type Group struct {
 	Items  int         `json:"items"`
 	Listed int         `json:"listed"`
 	FlagS  Percentiles `json:"flag_s"`
+	ScoreS Percentiles `json:"score_s"`
 }
 
 // OverloadGroup describes those of a declared overload.

@@ -30,7 +30,7 @@ func (c *Cluster) found(o Options) error {
 	if err != nil {
 		return err
 	}
-	c.Stamper, c.founded = newStamper(w.Genesis, w.Source, w.TicketSecret), w
+	c.Stamper, c.founded = newStamper(w.Genesis, w.TicketSecret, w.Sources...), w
 	if o.Resume && !c.replaced {
 		return c.reconfigure(o)
 	}

@@ -2,25 +2,22 @@ package cluster
 
 import (
 	"fmt"
-	"time"
 
+	"tallyfold.org/tallyfold/internal/lab/gateways"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/home"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// Stamper stands in for a network's mail gateway: it is the source of stamps
-// that genesis trusts.
+// Stamper stands in for a network's mail gateways: it has the sources of stamps that genesis names.
 type Stamper struct {
+	*gateways.Set
 	genesis *genesis.Genesis
-	network *sig.Network
-	source  evidence.Source
 }
 
-func newStamper(g *genesis.Genesis, key *sig.PrivateKey, ticketSecret [32]byte) *Stamper {
-	return &Stamper{genesis: g, network: sig.NewNetwork(g.ID()), source: evidence.Source{Key: key, TicketSecret: ticketSecret}}
+func newStamper(g *genesis.Genesis, ticketSecret [32]byte, keys ...*sig.PrivateKey) *Stamper {
+	return &Stamper{gateways.New(sig.NewNetwork(g.ID()), ticketSecret, keys...), g}
 }
 
 // OpenStamper returns the Stamper of the cluster in dir, and that cluster's roster.
@@ -37,10 +34,5 @@ func OpenStamper(dir string) (*Stamper, *roster.Roster, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	return newStamper(g, keys[0], secret), chain.Latest(), nil
-}
-
-// Stamp returns the evidence that a message was delivered to node i at that time.
-func (s *Stamper) Stamp(i int, fingerprint []byte, at time.Time) []byte {
-	return s.source.Stamp(s.network, fingerprint, roster.ID(i), at)
+	return newStamper(g, secret, keys[0]), chain.Latest(), nil
 }

@@ -106,6 +106,7 @@ func (h *History) since(old *History) *History {
 		Tallies:  h.Tallies[len(old.Tallies):],
 		Audits:   h.Audits[len(old.Audits):],
 	}
+	part.Certified = h.Certified[len(old.Certified):]
 	if old.Header.Nodes == 0 {
 		part.Header = h.Header
 	}

@@ -31,6 +31,9 @@ type History struct {
 	Tallies  []Tally
 	Audits   []Audit
 
+	// Certified has the answers of /v1/certified that gave any item. Their entries have no count.
+	Certified []List
+
 	Losses []Loss
 }
 
@@ -50,6 +53,7 @@ func concat(parts []*History) *History {
 	h.Answers = gather(parts, func(p *History) *[]Answer { return &p.Answers })
 	h.Posts = gather(parts, func(p *History) *[]Post { return &p.Posts })
 	h.Lists = gather(parts, func(p *History) *[]List { return &p.Lists })
+	h.Certified = gather(parts, func(p *History) *[]List { return &p.Certified })
 	h.Lookups = gather(parts, func(p *History) *[]Lookup { return &p.Lookups })
 	h.Statuses = gather(parts, func(p *History) *[]Status { return &p.Statuses })
 	h.Usages = gather(parts, func(p *History) *[]Usage { return &p.Usages })
@@ -74,6 +78,7 @@ func (h *History) EachAnswer(visit func(*Answer)) {
 	eachAnswer(h.Answers, visit)
 	eachAnswer(h.Posts, visit)
 	eachAnswer(h.Lists, visit)
+	eachAnswer(h.Certified, visit)
 	eachAnswer(h.Lookups, visit)
 	eachAnswer(h.Statuses, visit)
 	eachAnswer(h.Reports, visit)
@@ -177,7 +182,7 @@ func (h *History) renumber(r *Recorder) {
 		entries[i] = r.entry(Listed{item.Fingerprint, item.Scheme, e.Count, e.CountedIn - e.LateBy, e.LateBy})
 	}
 	h.eachItem(func(id *ItemID) { *id = items[*id] })
-	for _, l := range h.Lists {
+	for _, l := range slices.Concat(h.Lists, h.Certified) {
 		for i, id := range l.Entries {
 			l.Entries[i] = entries[id]
 		}
@@ -206,7 +211,7 @@ func (h *History) Validate() error {
 	for _, e := range h.Entries {
 		within("item", int(e.Item), len(h.Items))
 	}
-	for _, l := range h.Lists {
+	for _, l := range slices.Concat(h.Lists, h.Certified) {
 		if len(l.Entries) > 0 {
 			within("entry", int(slices.Max(l.Entries)), len(h.Entries))
 		}

@@ -19,7 +19,7 @@ func record(r *Recorder, peer int, fingerprint string) {
 	r.Answer(a)
 	r.Post(Post{a, []ItemID{item}, []ItemID{item}})
 	r.List(List{a, true, r.Entries([]Listed{{fingerprint, "stamp", 4, 3, 0}, {"cc", "stamp", 5, 3, 0}})})
-	r.Lookup(Lookup{a, "popular", Entry{item, 4, 3, 0}})
+	r.Lookup(Lookup{a, "popular", Entry{item, 4, 3, 0}, false})
 	r.Status(Status{Answer: a, Links: 1})
 	r.Usage(Usage{Peer: peer, CPU: 1})
 	r.Report(Report{Answer: a, Item: item})

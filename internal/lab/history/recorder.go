@@ -131,6 +131,9 @@ func (r *Recorder) Post(v Post) { add(r, &r.kept.Posts, v) }
 // List records a peer's list, or changes to it.
 func (r *Recorder) List(v List) { add(r, &r.kept.Lists, v) }
 
+// Certified records the items that a peer has begun to call certified.
+func (r *Recorder) Certified(v List) { add(r, &r.kept.Certified, v) }
+
 // Lookup records a lookup.
 func (r *Recorder) Lookup(v Lookup) { add(r, &r.kept.Lookups, v) }
 

@@ -94,6 +94,14 @@ func (n *node) Changes(cursor string, wait time.Duration) (client.Changes, error
 	return n.entries.parseChanges(body)
 }
 
+func (n *node) Certified(cursor string, wait time.Duration) (got client.Certified, err error) {
+	body, err := n.ask(request{method: http.MethodGet, target: "/v1/certified?cursor=" + url.QueryEscape(cursor) + "&wait=" + wait.String()})
+	if err == nil {
+		err = json.Unmarshal(body, &got)
+	}
+	return got, err
+}
+
 // ask is a short cut past package client, for the calls that are made thousands of times a second.
 func (n *node) ask(req request) ([]byte, error) {
 	resp, body, err := n.transport.exchange(req)

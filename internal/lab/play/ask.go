@@ -49,7 +49,7 @@ func (p *player) lookup(peer int, s subject) {
 		return
 	}
 	entry := history.Entry{Item: s.id, Count: got.Count, CountedIn: got.CountedIn + got.LateBy, LateBy: got.LateBy}
-	p.rec.Lookup(history.Lookup{Answer: a, Status: got.Status, Entry: entry})
+	p.rec.Lookup(history.Lookup{Answer: a, Status: got.Status, Entry: entry, Certified: got.Certified()})
 }
 
 // holding names one peer's report of an item in an epoch.

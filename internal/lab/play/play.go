@@ -126,6 +126,7 @@ func Run(net Network, rec *history.Recorder, opts Options) error {
 func (p *player) watch(peer int) {
 	p.net.Go(func() { p.watchList(peer) })
 	p.net.Go(func() { p.watchStatus(peer) })
+	p.net.Go(func() { p.watchCertified(peer) })
 }
 
 func newPlayer(net Network, rec *history.Recorder, opts Options) *player {

@@ -3,6 +3,8 @@ package play
 import (
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/lab/history"
 )
@@ -42,6 +44,26 @@ func (p *player) watchList(peer int) {
 			if final && p.audit.Load() {
 				final = !p.readList(peer)
 			}
+		}
+	}
+}
+
+// watchCertified follows what one peer scores before it lists it. watchList shows when the peer is silent.
+func (p *player) watchCertified(peer int) {
+	cursor := ""
+	for pause := time.Duration(0); p.net.Sleep(pause); {
+		sent := p.net.Now()
+		got, err := p.net.Node(peer).Certified(cursor, RequestTimeout/2)
+		if err != nil {
+			pause = pollEvery
+			continue
+		}
+		cursor, pause = got.Cursor, 0
+		if len(got.Items) > 0 {
+			items := lo.Map(got.Items, func(v client.Verdict, _ int) history.Listed {
+				return history.Listed{Fingerprint: v.Fingerprint, Scheme: v.Scheme}
+			})
+			p.rec.Certified(history.List{Answer: p.answer(peer, sent, got.Standing, nil), Entries: p.rec.Entries(items)})
 		}
 	}
 }

@@ -16,6 +16,8 @@ import (
 	"github.com/samber/lo"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/play"
@@ -116,10 +118,10 @@ func (n *node) Deliver(mail []history.Item) (client.Results, error) {
 		return client.Results{}, err
 	}
 	results, held := make([]client.Result, len(mail)), false
-	sightings, source := make([]evidence.Report, len(mail)), evidence.Source{Key: w.founded.Source, TicketSecret: w.founded.TicketSecret}
+	sightings := make([]evidence.Report, len(mail))
 	for i, m := range mail {
 		if sightings[i].Item = parse(m); !isClaim(sightings[i]) {
-			sightings[i].Evidence = source.Stamp(w.signer, sightings[i].Item.Fingerprint(), n.id, sent)
+			sightings[i].Evidence = w.gateways.Stamp(int(n.id), sightings[i].Item.Fingerprint(), sent)
 		}
 	}
 	full := c.machine.Screen(c.now(), lo.Map(sightings, func(r evidence.Report, _ int) evidence.Item { return r.Item }), c.mailWaiting)
@@ -207,28 +209,55 @@ func (c call) awaitDurable() error {
 	return err
 }
 
-// Changes has cursors that name the process and a place among its list's changes.
+// cursor names the process and a place among its list's changes.
+func (c call) cursor(place uint64) string {
+	return strconv.Itoa(c.number) + "-" + strconv.FormatUint(place, 10)
+}
+
+func (c call) place(cursor string) uint64 {
+	digits, ours := strings.CutPrefix(cursor, strconv.Itoa(c.number)+"-")
+	place, err := strconv.ParseUint(digits, 10, 64)
+	if err != nil || !ours {
+		return math.MaxUint64
+	}
+	return place
+}
+
 func (n *node) Changes(cursor string, wait time.Duration) (client.Changes, error) {
 	c, err := n.acceptInEpoch()
 	if err != nil {
 		return client.Changes{}, err
 	}
-	list, prefix := c.machine.List(), strconv.Itoa(c.number)+"-"
-	digits, ours := strings.CutPrefix(cursor, prefix)
-	place, err := strconv.ParseUint(digits, 10, 64)
-	if err != nil || !ours {
-		place = math.MaxUint64
-	}
+	list, place := c.machine.List(), c.place(cursor)
 	before, until := c.listStanding(), c.world.now+wait
 	if err := c.await(func() bool { return list.Cursor() != place || c.listStanding() != before || c.world.now >= until }); err != nil {
 		return client.Changes{}, err
 	}
 	entries, next, ok := list.Changes(place, math.MaxInt)
 	changes := client.Changes{
-		Standing: c.listStanding(), Cursor: prefix + strconv.FormatUint(next, 10), Reset: !ok, Items: answer.Entries(c.machine.List().Bars(), entries),
+		Standing: c.listStanding(), Cursor: c.cursor(next), Reset: !ok, Items: answer.Entries(c.machine.List().Bars(), entries),
 	}
 	return changes, c.spend(times(len(entries), priceEntry))
 }
+
+// Certified costs the node nothing, since only the lab asks it, and waits for as long as it takes.
+func (n *node) Certified(cursor string, _ time.Duration) (client.Certified, error) {
+	for n.world.wait(&n.certified) {
+		c := call{process: n.process}
+		at := answer.Now(c)
+		items, next := at.CertifiedSince(c.place(cursor))
+		if next != math.MaxUint64 {
+			c.certifiedTo = next
+			return client.Certified{Standing: at.Standing, Cursor: c.cursor(next), Items: items}, nil
+		}
+	}
+	return client.Certified{}, errNoAnswer
+}
+
+// Standing and List make a call an answer.Node.
+func (c call) Standing() (peer.Standing, clock.Time) { return c.machine.Standing(), c.now() }
+
+func (c call) List() *list.List { return c.machine.List() }
 
 func (n *node) AllPopular() (client.Page, error) {
 	c, err := n.acceptInEpoch()
@@ -244,7 +273,7 @@ func (n *node) Lookup(item history.Item) (client.Item, error) {
 	if err != nil {
 		return client.Item{}, err
 	}
-	found := client.Item{Standing: c.standing(), Verdict: answer.Verdict(c.standing(), c.machine.List(), parse(item))}
+	found := client.Item{Standing: c.standing(), Verdict: answer.Verdict(c.standing(), c.List(), parse(item))}
 	found.Stale = found.Status == client.Stale
 	return found, nil
 }

@@ -21,6 +21,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/lab/gateways"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/play"
 	"tallyfold.org/tallyfold/internal/lab/trace"
@@ -145,6 +146,7 @@ func newWorld(o Options) (*world, error) {
 		layouts: map[uint64]*overlay.Layout{}, limits: h.Limits,
 	}
 	w.signer = sig.NewNetworkWith(founded.Genesis.ID(), signatures)
+	w.gateways = gateways.New(w.signer, founded.TicketSecret, founded.Sources...)
 	for i := range h.Nodes {
 		w.nodes = append(w.nodes, &node{world: w, id: roster.ID(i), disk: memfs.New()})
 	}

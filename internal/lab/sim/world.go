@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/list"
+	"tallyfold.org/tallyfold/internal/lab/gateways"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/liar"
 	"tallyfold.org/tallyfold/internal/lab/play"
@@ -29,7 +30,8 @@ type world struct {
 
 	founded    *founding.Network
 	signatures *signatures
-	signer     *sig.Network               // for the lab's own signatures, which cost no node anything
+	signer     *sig.Network // for the lab's own signatures, which cost no node anything
+	gateways   *gateways.Set
 	layouts    map[uint64]*overlay.Layout // by roster version
 	nodes      []*node
 	sites      []site       // the founders', before any mishap

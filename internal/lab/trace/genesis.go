@@ -19,6 +19,9 @@ func (h Header) Genesis(start time.Time) *genesis.Genesis {
 	if len(h.Schemes) > 0 {
 		g.Schemes = h.Schemes
 	}
+	if h.Trust == DefaultTrust {
+		g.Distrusts = genesis.Anyone
+	}
 	return g
 }
 

@@ -21,6 +21,8 @@ type Header struct {
 	Name    string   `json:"name,omitempty"`    // The workload that made the trace.
 	Seed    uint64   `json:"seed,omitempty"`    // Its seed.
 	Schemes []string `json:"schemes,omitempty"` // As in genesis; the first is the default.
+	// Trust is DefaultTrust for that of `tallyfold init`. Otherwise any claims, and any one source, make an item popular.
+	Trust string `json:"trust,omitempty"`
 	// Window is for how many seconds copies count together. It is rounded up to whole epochs, and is at least one.
 	Window float64 `json:"window,omitempty"`
 	// CustomSizes replaces some of the roster's default sizes, by the names of roster.Sizes.Fields.
@@ -34,6 +36,9 @@ type Header struct {
 	// Share, if set, says that the lines are only those that one machine needs.
 	Share Share `json:"share,omitzero"`
 }
+
+// DefaultTrust is the one value of Header.Trust.
+const DefaultTrust = "default"
 
 // Overload declares beforehand that a run asks more than its network can do, from one time
 // until the relief, in seconds. Promise 1 is then reported, and judged again two epochs later.

@@ -34,6 +34,8 @@ func (h Header) Validate() error {
 		return fmt.Errorf(`"overload" is from %v to %v; they must be seconds, with 0 <= from < to`, h.Overload.From, h.Overload.To)
 	case !(0 <= h.Window && h.Window <= roster.MaxWindow.Seconds()):
 		return fmt.Errorf(`"window" is %v; it must be a number of seconds, and a week at most`, h.Window)
+	case h.Trust != "" && h.Trust != DefaultTrust:
+		return fmt.Errorf(`"trust" is %.40q; it must be %q, or be left out`, h.Trust, DefaultTrust)
 	case h.PerMachine < 0:
 		return fmt.Errorf(`"per_machine" is %d; it may not be negative`, h.PerMachine)
 	}

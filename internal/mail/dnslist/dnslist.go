@@ -139,7 +139,7 @@ func (s *Server) resolve(m *dns.Message, subject subject, v inlet.Verdict) {
 		return
 	}
 	m.Authoritative = true
-	listed := v.Count > 0 || v.Remembered || subject.test
+	listed := v.Count > 0 || v.Certified || v.Remembered || subject.test
 	switch {
 	case listed && q.Type == dns.TypeA:
 		m.Answers = record(q.Name, &dns.AResource{A: address(v)})
@@ -190,6 +190,9 @@ func address(v inlet.Verdict) [4]byte {
 func reason(subject subject, v inlet.Verdict) string {
 	if subject.test {
 		return fmt.Sprintf("test epoch=%d", v.Epoch)
+	}
+	if v.Certified {
+		return fmt.Sprintf("certified scheme=%v epoch=%d", subject.item.Scheme(), v.Epoch)
 	}
 	if v.Remembered {
 		return fmt.Sprintf("remembered age_s=%d scheme=%v epoch=%d", int64(v.Age.Seconds()), subject.item.Scheme(), v.Epoch)

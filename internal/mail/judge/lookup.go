@@ -79,6 +79,8 @@ func findingOf(v client.Verdict) client.Finding {
 		f.Status = client.Cleared
 	case v.Status == client.Popular:
 		f.Score = popularScore
+	case v.Certified() && !v.Remembered.Reported: // With no count, it refuses nothing.
+		f.Status, f.Score = client.Popular, popularScore
 	case v.Remembered != nil && !v.Remembered.Reported:
 		f.Status, f.Score, f.AgeSeconds = client.Remembered, rememberedScore, v.Remembered.AgeSeconds
 		f.Count = 0 // It may be only reported now, and a count would pass for that of a firm listing.
@@ -94,9 +96,10 @@ func findingOf(v client.Verdict) client.Finding {
 
 var mildestFirst = []string{client.Uncounted, client.Cleared, client.NotPopular, client.Stale, client.Reported, client.Remembered, client.Popular}
 
-// graver returns the first, if they are equal.
+// graver returns the first, if they are equal. A listing comes before a certificate, which could not refuse the message.
 func graver(first, second client.Finding) client.Finding {
-	if slices.Index(mildestFirst, second.Status) > slices.Index(mildestFirst, first.Status) {
+	by := slices.Index(mildestFirst, second.Status) - slices.Index(mildestFirst, first.Status)
+	if by > 0 || by == 0 && first.Count == 0 && second.Count > 0 {
 		return second
 	}
 	return first

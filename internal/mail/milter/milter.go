@@ -55,7 +55,7 @@ type Config struct {
 	Log                 *slog.Logger
 }
 
-// actionFor refuses only what is listed as spam now. Sightings show only bulk, and a remembered listing, which has no count, is too old to act on alone.
+// actionFor refuses only what is listed as spam now. Sightings show only bulk, and a listing with no count is too old to act on alone, or only certified.
 func (c Config) actionFor(r scan.Result) Action {
 	if r.Status != client.Spam || r.Count == 0 {
 		return Header

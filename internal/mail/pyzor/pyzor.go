@@ -147,6 +147,8 @@ func (s *Server) info(item evidence.Item) response {
 	case v.Allowed:
 		r.allowed = 1
 	case item == inlet.EmptyMail: // Liars can list that one too.
+	case v.Certified:
+		r.count, r.diag = 1, "Certified, and counted shortly"
 	case v.Remembered: // Its count was not kept.
 		r.count, r.diag = 1, fmt.Sprintf("Remembered from %d s ago", int64(v.Age.Seconds()))
 	default:

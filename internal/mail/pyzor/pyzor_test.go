@@ -24,6 +24,7 @@ func newInlet() *inlettest.Inlet {
 	return &inlettest.Inlet{Verdicts: map[string]inlet.Verdict{
 		"claim:" + few: {Count: 4}, "claim:" + many: {Count: 77}, "claim:" + huge: {Count: 2e6},
 		"claim:" + allowed: {Allowed: true}, "claim:" + empty: {Count: 500}, "claim:" + past: {Remembered: true, Age: time.Hour},
+		"claim:" + digest("c"): {Certified: true},
 	}}
 }
 
@@ -61,6 +62,7 @@ func TestAnswers(t *testing.T) {
 		{name: "too many for SpamAssassin", request: ask("check", huge), code: 200, count: 999_999, sighted: []string{huge}},
 		{name: "info is exact and no sighting", request: ask("info", few), code: 200, count: 4},
 		{name: "remembered", request: ask("check", past), code: 200, count: 5, sighted: []string{past}},
+		{name: "certified", request: ask("check", digest("c")), code: 200, count: 5, sighted: []string{digest("c")}},
 		{name: "allowed", request: ask("check", strings.ToUpper(allowed)), code: 200, wl: 1, sighted: []string{allowed}},
 		{name: "empty mail, though listed", request: ask("check", empty), code: 200},
 		{name: "a batch", request: ask("report", rare, empty, few), code: 200, sighted: []string{rare, few}},

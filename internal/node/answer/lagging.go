@@ -6,7 +6,6 @@ package answer
 import (
 	"time"
 
-	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -21,8 +20,8 @@ func (m Moment) StillFlags(item evidence.Item, g *genesis.Genesis, now time.Time
 	if !m.lags {
 		return m.listedBeforeHeld(item, now, search)
 	}
-	if v := verdict(client.Standing{}, m.Doubt, m.list, item); v.Status == client.Popular {
-		return max(0, now.Sub(g.StartOf(v.CountedIn))), true
+	if e, listed := m.list.Lookup(item); listed && !m.list.Bars().Reported(e) {
+		return max(0, now.Sub(g.StartOf(e.HeldIn()))), true
 	}
 	age, flags, _ = search(item, now)
 	return age, flags

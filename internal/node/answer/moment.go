@@ -67,5 +67,11 @@ func (m Moment) OfList() client.Standing { return ofList(m.Standing, m.Doubt) }
 
 // Verdict looks an item up. A stale peer does not guess, even about an item that it lists.
 func (m Moment) Verdict(item evidence.Item) client.Verdict {
-	return verdict(m.Standing, m.Doubt, m.list, item)
+	v := client.Verdict{Fingerprint: fingerprint(item), Scheme: item.Scheme().String(), Status: client.Stale}
+	if e, why := m.Doubt.Lookup(item); !m.Stale && why == "" {
+		v.Status, v.Count, v.CountedIn, v.LateBy = StatusOf(m.list.Bars(), e), e.Count, e.HeldIn(), e.LateBy
+	} else {
+		v.Remembered = m.Certified(item, why)
+	}
+	return v
 }

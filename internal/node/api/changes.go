@@ -21,7 +21,19 @@ const maxWaitChanges = time.Minute
 // lookAgainEvery is for what nothing announces: a clearing, and a node that turns stale while its ticks hang.
 const lookAgainEvery = 400 * time.Millisecond
 
+func followParams() []param {
+	return []param{
+		{"query", "cursor", "string", "The cursor of the answer before."},
+		{"query", "wait", "string", "A duration such as 1s, at most " + maxWaitChanges.String() + "."},
+	}
+}
+
 func (s *server) changes(r *http.Request) (any, error) {
+	return s.follow(r, func(cursor string) (any, bool) { return s.changesSince(cursor) })
+}
+
+// follow holds a request until there is news since its cursor, or its wait is over.
+func (s *server) follow(r *http.Request, since func(cursor string) (found any, news bool)) (any, error) {
 	query := r.URL.Query()
 	wait, err := parseWait(query.Get("wait"))
 	if err != nil {
@@ -30,10 +42,10 @@ func (s *server) changes(r *http.Request) (any, error) {
 	cursor := query.Get("cursor")
 	for until := time.Now().Add(wait); ; {
 		changed := s.node.Changed() // Taken first, so that no change slips between.
-		changes, news := s.changesSince(cursor)
+		found, news := since(cursor)
 		left := time.Until(until)
 		if news || left <= 0 {
-			return changes, nil
+			return found, nil
 		}
 		select {
 		case <-changed:

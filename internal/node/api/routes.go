@@ -118,12 +118,8 @@ func routes() []route {
 		id: "changes", summary: "Follow the popular list",
 		description: "Answers as soon as the list, the epoch or staleness has changed since the cursor, or else after wait. " +
 			"With no cursor, too old a one or another process's, the answer is a reset.",
-		params: []param{
-			{"query", "cursor", "string", "The cursor of the answer before."},
-			{"query", "wait", "string", "A duration such as 1s, at most " + maxWaitChanges.String() + "."},
-		},
-		answer: client.Changes{},
-	}, {
+		params: followParams(), answer: client.Changes{},
+	}, certifiedRoute(), {
 		method: http.MethodGet, path: "/v1/items/{fingerprint}/tally", handle: (*server).tally, waits: peer.TallyTimeout,
 		id: "tally", summary: "Ask an item's committee for its count",
 		description: "Takes up to 3 s. The holders include those known to fallback committees.",
