@@ -1,0 +1,135 @@
+package plane
+
+// This file is the member's part in a tally: rule 12.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/shelf"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// held is a question to a member of the item's home. That may have been paused or cut off
+// a moment ago, so it signs a count only once a majority have been Level since the question came.
+type held struct {
+	Question
+	came wire.Message
+	at   time.Duration
+}
+
+func (p *Plane) takeQuestion(m wire.Message) (work params.Work, honest bool) {
+	q, err := ReadQuestion(m.Body)
+	if err != nil {
+		return 0, true // Only its origin may be to blame.
+	}
+	m.Body = nil
+	if p.seat.Rules.Assign(q.Item).Home == p.committee && p.maySign(m.Epoch) && p.held.Len() < maxHeld {
+		p.held.Push(held{q, m, p.now.Mono})
+		p.uncalled = true
+		return 2 * params.SignatureWork, true
+	}
+	return p.answer(held{q, m, p.now.Mono}, false), true
+}
+
+// maySign says whether the member has every report of an epoch's tally that it has given a receipt for.
+func (p *Plane) maySign(epoch uint64) bool {
+	e, first := p.era(), p.seat.Rules.FirstCounted(epoch)
+	return max(e.Own, e.Doubt, p.oldest) <= first && min(e.Past, p.statement.Lost) <= first
+}
+
+// answerHeld calls for the Levels that questions wait for, and answers those that have them, or have waited for long enough.
+func (p *Plane) answerHeld() {
+	if p.uncalled {
+		for _, l := range p.streams {
+			if l.mate {
+				p.call(l)
+			}
+		}
+	}
+	p.uncalled = false
+	for work := params.Work(0); p.held.Len() > 0 && work < p.budget(); {
+		q := p.held.Front()
+		level := p.levelWithMajority(q.at.Truncate(time.Millisecond))
+		if !level && p.now.Mono < q.at+levelPatience {
+			return
+		}
+		if p.held.Pop(); p.now.Mono < q.at+params.QuestionLife {
+			work += p.answer(q, level)
+		}
+	}
+}
+
+// answer sends the reports, and then the testimony. Each member begins with another part,
+// since the asker of a hot item has no time to read all that all of them send.
+func (p *Plane) answer(q held, level bool) (work params.Work) {
+	const reportsInAPart = params.MaxCarriedBytes / evidence.MaxReportBytes
+	v := p.seat.Rules
+	reports, count, work := p.holdersOf(q.Item, q.came.Epoch)
+	parts := slices.Collect(slices.Chunk(reports, reportsInAPart))
+	for i := range parts {
+		part := Answer{Question: q.Question, Reports: parts[(i+q.came.Path)%len(parts)]}
+		p.out.Send(q.came.Reply(wire.Answer, part.Pack()))
+	}
+	p.checkDisk()
+	if v.FirstCounted(q.came.Epoch) < p.oldest {
+		return work
+	}
+	a := Answer{Question: q.Question, Testimony: &Testimony{Statement: p.statement, Count: count}}
+	for _, r := range reports {
+		a.Testimony.Holders = append(a.Testimony.Holders, v.RelayOf(r.Holder))
+	}
+	a.Signature = v.Network.Sign(p.seat.Key, TestimonyDomain, a.Testified(q.came.Period))
+	if level && p.maySign(q.came.Epoch) {
+		a.CountSignature = v.Network.Sign(p.seat.Key, rules.TallyDomain, rules.TallyBody(q.Nonce, q.came.Period, count, q.Item))
+	}
+	p.out.Send(q.came.Reply(wire.Answer, a.Pack()))
+	return work + 2*params.SignatureWork
+}
+
+// holdersOf returns a true report of each relay that holds an item in an epoch, as far as an answer has room, and how many those are.
+func (p *Plane) holdersOf(item evidence.Item, epoch uint64) (reports []evidence.Report, count int, work params.Work) {
+	v := p.seat.Rules
+	first := v.FirstCounted(epoch)
+	untried := map[roster.ID][]shelf.Place{}
+	var relays []roster.ID
+	for _, place := range p.Shelves.Find(item, nil) {
+		relay := v.RelayOf(place.Holder)
+		if place.Epoch < first || place.Epoch > epoch {
+			continue
+		}
+		if untried[relay] == nil {
+			relays = append(relays, relay)
+		}
+		untried[relay] = append(untried[relay], place)
+	}
+	// A relay's next report is tried only if the last was false.
+	for len(relays) > 0 {
+		var tried []evidence.Report
+		for _, relay := range relays {
+			place := untried[relay][0]
+			untried[relay] = untried[relay][1:]
+			if r, intact := p.read(place.Epoch, place.At); intact && r.Item == item {
+				tried = append(tried, r)
+			}
+		}
+		truths, verifying := p.Truths(tried)
+		work += verifying + params.Work(len(relays))*rowWork
+		for i, isTrue := range truths {
+			if isTrue {
+				reports = append(reports, tried[i])
+				delete(untried, v.RelayOf(tried[i].Holder))
+			}
+		}
+		relays = slices.DeleteFunc(relays, func(relay roster.ID) bool { return len(untried[relay]) == 0 })
+	}
+	slices.SortFunc(reports, func(a, b evidence.Report) int {
+		return cmp.Compare(v.RelayOf(a.Holder), v.RelayOf(b.Holder))
+	})
+	return reports[:min(len(reports), params.MaxAnswerReports)], len(reports), work
+}

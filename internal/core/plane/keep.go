@@ -1,0 +1,154 @@
+package plane
+
+// This file has the one way in which a report comes onto a shelf, and what makes it slow.
+
+import (
+	"math/bits"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/core/shelf"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// add logs a report with some marks. It returns false if the disk takes no more.
+func (p *Plane) add(t *table, name Name, r evidence.Report, marks Marks) bool {
+	e := shelf.Entry{Report: r, Version: p.version(), Marks: uint16(marks & logged), Kept: marks.has(indexed)}
+	p.noteGrowth(t, marks)
+	at, ofItem, ok := p.Shelves.Append(t.epoch, e)
+	if !ok {
+		return false
+	}
+	p.work -= rowWork
+	if e.Kept && ofItem >= p.seat.Sizes().Need {
+		p.out.Grown = append(p.out.Grown, role.Growth{Item: r.Item, Epoch: t.epoch})
+	}
+	if p.open(t) {
+		p.readEntry(t, at, name, e)
+		p.sum(t)
+	}
+	return true
+}
+
+// mark gives a report that an open table has some more marks, unless it has those. It returns false if the disk takes no more.
+func (p *Plane) mark(t *table, r *row, marks Marks) bool {
+	marks = p.settle(marks, r.places)
+	if r.marks.covers(marks) || !r.marks.has(toAny) {
+		return true
+	}
+	marks = p.settle(r.marks.join(marks)|p.lateness(t), r.places)
+	if marks.has(indexed) && !r.marks.has(indexed) {
+		report, intact := p.report(t, r)
+		return !intact || p.add(t, r.name, report, marks)
+	}
+	note := append(appendNumbers([]byte{marksNote}, p.version(), uint64(marks&logged)), r.name[:]...)
+	p.noteGrowth(t, marks)
+	at, ok := p.Shelves.AppendNote(t.epoch, note)
+	if ok {
+		p.work -= rowWork
+		p.readNote(t, at, note)
+		p.sum(t)
+	}
+	return ok
+}
+
+// mayBeTrue checks all of a report but its signature.
+func (p *Plane) mayBeTrue(r evidence.Report) bool {
+	_, wellFormed := p.seat.Rules.SignerOf(r)
+	return wellFormed && p.seat.Rules.Sampled(r)
+}
+
+// recent says whether an epoch's reports are still in time.
+func (p *Plane) recent(epoch uint64) bool { return p.now.Open(epoch) }
+
+// use counts a new report against its holder's allowances.
+func (c *contents) use(holder roster.ID, r row) {
+	c.used[allowance{holder, nowhere}]++
+	for choice, committee := range r.places {
+		if r.marks.has(toChoice(choice)) {
+			c.used[allowance{holder, committee}]++
+		}
+	}
+}
+
+// allowed returns how many more such reports are within their holder's allowances. Those are by committee,
+// so that a carrier finds slow what the committee would, though liars aim all their reports at one.
+func (p *Plane) allowed(t *table, holder roster.ID, at places, marks Marks) int {
+	planned := int(allowanceFactor * p.seat.PlannedMail() * p.seat.EpochLength().Seconds())
+	left := max(leastAllowance, planned) - int(t.used[allowance{holder, nowhere}])
+	each := max(leastAllowance, planned*rules.Keepers/p.seat.Rules.Layout.Committees())
+	for choice, committee := range at {
+		if marks.has(toChoice(choice)) {
+			left = min(left, each-int(t.used[allowance{holder, committee}]))
+		}
+	}
+	return left
+}
+
+// lateness returns the mark of a row that comes to a shelf now.
+func (p *Plane) lateness(t *table) Marks {
+	if p.recent(t.epoch) {
+		return 0
+	}
+	return Late
+}
+
+// detour is rule 3. Holders of one item find the same members silent, so their reports meet in the next committee.
+func (p *Plane) detour() {
+	if !p.now.Connected || p.seat.Rules.Layout.Committees() == 1 {
+		return
+	}
+	var silent []int
+	for _, l := range p.streams {
+		if !l.mate && !p.Links.Heard(p.now.Mono, l.id) {
+			silent = append(silent, l.committee)
+		}
+	}
+	anew := slices.ContainsFunc(silent, func(committee int) bool { return !slices.Contains(p.silent, committee) })
+	p.silent = silent
+	blocked := func(committee int) bool {
+		return committee != p.committee && slices.Contains(silent, p.seat.Rules.Layout.Toward(p.committee, committee))
+	}
+	for _, t := range slices.Clone(p.loaded) {
+		if anew {
+			t.detoured = 0
+		}
+		for ; len(silent) > 0 && p.recent(t.epoch) && t.detoured < len(t.rows) && p.work > 0; t.detoured++ {
+			p.work -= 8 * skipWork
+			r := &t.rows[t.detoured]
+			bound := r.marks & toAny
+			if bound != 0 && !r.marks.has(Slow) && bound&^r.places.where(blocked) == 0 {
+				p.mark(t, t.find(r.name), Marks(1)<<bits.Len(uint(bound)))
+			}
+		}
+	}
+}
+
+// hasRoom says whether the disk takes more of a lane.
+func (p *Plane) hasRoom(lane Lane) bool {
+	budget := p.Budget
+	if lane == SlowLane {
+		budget = budget / 4 * 3
+	}
+	return p.Shelves.Bytes() < budget && !p.Disk.Behind()
+}
+
+// Expire drops the shelves that are over, given an epoch that has surely begun.
+func (p *Plane) Expire(surely uint64) {
+	reach := p.seat.Rules.Reach()
+	first := rules.Before(surely, reach+rules.MaxLate)
+	if p.Shelves.Bytes() >= p.Budget/4*3 && len(p.tables) > 0 && p.tables[0].unsaved == 0 {
+		first = max(first, min(p.tables[0].epoch+1, rules.Before(surely, reach+rules.Retain+1)))
+	}
+	if first <= p.oldest {
+		return
+	}
+	p.oldest = first
+	p.Shelves.Drop(first)
+	gone := func(t *table) bool { return t.epoch < first }
+	for _, tables := range []*[]*table{&p.tables, &p.loaded, &p.loading, &p.owing} {
+		*tables = slices.DeleteFunc(*tables, gone)
+	}
+}

@@ -1,0 +1,116 @@
+package plane
+
+import (
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/rules"
+)
+
+// The constants that all peers must share.
+const (
+	// Choices is how many committees may keep an item's reports: its home, its twin and its spares.
+	Choices = 1 + rules.Fallbacks
+	// Credit is how many rows and pages a lane may have on their way, or waiting at its follower.
+	Credit = 2048
+	// PageRows bounds a page, and a message of names or bodies.
+	PageRows = 128
+	// SealNames bounds a seal.
+	SealNames = 1024
+	// SealLife is for how long a seal gathers signatures. A member that has lost its disk outwaits those that it had signed.
+	SealLife = 8 * time.Second
+	// pastMargin is for how many epochs after a version has begun the last one's committees may still have saved reports.
+	pastMargin = 5
+	// maxEras bounds a statement.
+	maxEras = 16
+	// maxHelloShelves bounds a Hello. Older shelves are served from their start.
+	maxHelloShelves = 8192
+)
+
+// Streams.
+const (
+	// beat is how often a link has its slot. It is under a heartbeat, so that those need no frames of their own.
+	beat = params.Heartbeat - 2*params.Tick
+	// eagerRows is how many rows a second, each counted once for each link, leave without waiting for slots.
+	eagerRows = params.WheelFrom
+	// tidyBeats is how seldom a cursor is moved by a page with no rows.
+	tidyBeats = 8
+	// wantAfter is for how long a name from a keeper waits for the report to come by the follower's own path.
+	wantAfter = 500 * time.Millisecond
+	// wantLife is for how long a name is wanted from one link alone.
+	wantLife = 1500 * time.Millisecond
+	// helloGap is the least time between a link's sessions. Each costs its server a look at every shelf.
+	helloGap = 500 * time.Millisecond
+	// summaryGap is how often cursors are logged. A crash has the names since then served again.
+	summaryGap = 5 * time.Second
+
+	// tickWork is what a tick may spend on streams, and rowWork what a row costs that is logged, loaded or read.
+	tickWork = params.TickWork / 2
+	rowWork  = 2 * time.Microsecond
+	// skipWork is for a row that a lane passes over.
+	skipWork = 10 * time.Nanosecond
+
+	// coldRows bounds the rows in memory of shelves that are not recent. One that is not used for coldLife leaves.
+	coldRows = 1 << 19
+	coldLife = 10 * time.Second
+)
+
+// Floods.
+const (
+	// allowanceFactor is how many times its planned mail a holder may send before the rest is slow.
+	// leastAllowance covers chance, where a committee expects only a few of a holder's reports.
+	allowanceFactor = 4
+	leastAllowance  = 16
+	// slowRows is how many slow rows a second all committees together take. Each takes at least leastSlowRows,
+	// so that one relay can send all that a node accepts.
+	slowRows      = 16000
+	leastSlowRows = params.MailPerSecond * 3 / 2
+	// leastSlowSeals is the least that a sealer's ration of slow reports is, in a second.
+	leastSlowSeals = 64
+
+	// firstSuspicion is for how many reports a link is verified after a forgery. It doubles up to mostSuspicion.
+	firstSuspicion = 256
+	mostSuspicion  = 1 << 16
+	// maxVerdicts is how many reports are remembered as verified, at least.
+	maxVerdicts = 1 << 15
+
+	// DefaultBudget is the disk that shelves may take.
+	DefaultBudget = 64 << 30
+)
+
+// Saving.
+const (
+	// maxAsking is how many reports a holder asks about at a time: those of eight seconds, at the most that it accepts.
+	maxAsking = 8192
+	tickAsks  = 256
+	// askPaths is on how many paths it asks after the first try, and maxTries when it lets a report rest.
+	askPaths = 3
+	maxTries = 2 + Choices
+	// leastRest is for how long. That grows with the report's age.
+	leastRest = 15 * time.Second
+	// sealEvery is the time between a busy member's seals. Each costs every mate a signature.
+	sealEvery = 2 * time.Second
+	// maxSeals is how many of one member's may be open, and maxAsked how many reports may wait for the next.
+	maxSeals = 32
+	maxAsked = 8192
+)
+
+// Vouching.
+const (
+	// mendEpochs is how long a member waits for its absent mates before it takes the word of the rest, who may all be liars.
+	mendEpochs = 2
+	// callEvery is how often a member that lacks something calls for Levels.
+	callEvery = 2 * beat
+	// A network of up to mostVisited members, with a window of leastVisitedReach epochs or more, inherits by visits.
+	// In any other, tallies ask the former committees until the window has passed.
+	mostVisited       = 4096
+	leastVisitedReach = 12
+	// maxVisits is how many go on at once. One ends when nothing has come for visitPatience.
+	maxVisits     = 8
+	visitPatience = 6 * time.Second
+
+	// levelPatience is for how long an answer waits for the Levels that its count needs.
+	levelPatience = params.QuestionLife / 2
+	// maxHeld is how many questions may wait for those.
+	maxHeld = 1 << 12
+)

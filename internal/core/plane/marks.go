@@ -1,0 +1,116 @@
+package plane
+
+import (
+	"tallyfold.org/tallyfold/internal/core/shelf"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// Name is the start of a report's digest. With 8 bytes, a holder could make two reports of one name, and spoil every seal that has it.
+type Name [12]byte
+
+// NameOf returns a report's name.
+func NameOf(r evidence.Report) Name {
+	digest := r.Digest()
+	return Name(digest[:])
+}
+
+// Marks say why a peer has a report, and so where that goes next. Their values are on the disk and on the wire.
+type Marks uint16
+
+// ToHome, ToTwin and the bits after them say that the report is bound for that choice of its item.
+const (
+	Own    Marks = 1 << iota // this peer is its holder
+	Shared                   // this peer keeps it for its committee, and tells its mates
+	ToHome
+	ToTwin
+
+	Slow Marks = 1 << (iota + 4) // it is beyond its holder's allowance
+	Late                         // its shelf was no longer recent when it came
+
+	// These are worked out when a row is read.
+	indexed // it is in the store's index
+	keeper  // it is bound for this peer's committee
+	earlier // it was logged under an earlier version
+
+	ToKeepers = ToHome | ToTwin
+	toAny     = ToHome<<Choices - ToHome
+	onWire    = Own | Shared | toAny
+	logged    = onWire | Slow | Late
+)
+
+func toChoice(choice int) Marks { return ToHome << choice }
+
+func (m Marks) has(any Marks) bool { return m&any != 0 }
+
+// covers says whether a row with these marks makes one with the others needless.
+func (m Marks) covers(other Marks) bool {
+	return other&^(Slow|Late)&^m == 0 && (other.has(Slow) || !m.has(Slow))
+}
+
+// join returns the marks of a row that stands for two. It is slow only if both are.
+func (m Marks) join(other Marks) Marks { return (m|other)&^Slow | m&other&Slow }
+
+// IsOwn says whether an entry of the shelves is the peer's own report.
+func IsOwn(e shelf.Entry) bool { return Marks(e.Marks).has(Own) }
+
+// places has an item's committees under the version in force, by choice.
+type places [Choices]int32
+
+const nowhere = -1
+
+func placesUnder(v *rules.Version, item evidence.Item) (at places) {
+	assigned := v.Assign(item)
+	for choice := range at {
+		at[choice] = nowhere
+		if choice < assigned.Choices() {
+			at[choice] = int32(assigned.Committee(choice))
+		}
+	}
+	return at
+}
+
+// where returns the marks of the choices whose committees meet a condition.
+func (at places) where(meets func(committee int) bool) (m Marks) {
+	for choice, committee := range at {
+		if committee != nowhere && meets(int(committee)) {
+			m |= toChoice(choice)
+		}
+	}
+	return m
+}
+
+func (at places) of(committee int) Marks {
+	return at.where(func(c int) bool { return c == committee })
+}
+
+func (at places) all() Marks { return at.where(func(int) bool { return true }) }
+
+// settle adds the marks that follow from where this peer sits (rule 2).
+func (p *Plane) settle(m Marks, at places) Marks {
+	m &= logged &^ (toAny &^ at.all())
+	here := at.of(p.committee)
+	switch {
+	case here.has(ToKeepers) && m.has(toAny|Shared):
+		m |= here | Shared | keeper
+	case here != 0 && m.has(here|Shared):
+		m |= here | keeper
+	default:
+		m &^= Shared
+	}
+	if m.has(Own | keeper) {
+		m |= indexed
+	}
+	return m
+}
+
+// recall returns what a logged row's marks mean under the version in force.
+func (p *Plane) recall(m Marks, version uint64, at places) Marks {
+	if version == p.version() {
+		return p.settle(m, at)
+	}
+	if m.has(toAny | Shared) {
+		m = m&(Own|Slow) | ToKeepers
+	}
+	return p.settle(m, at) | earlier
+}

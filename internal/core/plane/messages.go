@@ -1,0 +1,315 @@
+package plane
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// The kinds of message that only streams have. They take the numbers of kinds that streams do without.
+const (
+	Page   = wire.Reports
+	Ask    = wire.Retries
+	Bodies = wire.Copies
+	Hello  = wire.Share
+	Level  = wire.Batch
+	Ack    = wire.Probe
+	Want   = wire.Missing
+)
+
+// InOrder says whether a message must keep its place on its link, and in the peer that gets it. Credit bounds those.
+func InOrder(m wire.Message) bool {
+	return !m.Routed && m.Kind.In(Page, Bodies, Hello, Level, Ack, Want, wire.Seal, wire.Signature)
+}
+
+// Lane is one of a link's three streams.
+type Lane int
+
+// A row takes one lane of a link, or none.
+const (
+	FirstLane Lane = iota // reports on their first way
+	KeptLane              // those that keepers tell each other of
+	SlowLane
+	Lanes
+)
+
+// Cursor is the first so many rows of a shelf. The sum shows whether those are still the same.
+type Cursor struct {
+	Rows int
+	Sum  uint64
+}
+
+// Cursors is how far a follower is in one shelf of one neighbour.
+type Cursors [Lanes]Cursor
+
+func (c Cursor) pack(b []byte) []byte {
+	return binary.BigEndian.AppendUint64(wire.AppendInt(b, c.Rows), c.Sum)
+}
+
+func readCursor(in *wire.Reader) Cursor {
+	rows := in.Int()
+	var sum [8]byte
+	in.Fill(sum[:])
+	return Cursor{rows, binary.BigEndian.Uint64(sum[:])}
+}
+
+func allAt(c Cursor) Cursors { return Cursors{c, c, c} }
+
+func (c Cursors) pack(b []byte) []byte {
+	if c == allAt(c[0]) {
+		return c[0].pack(append(b, 1))
+	}
+	b = append(b, byte(Lanes))
+	for _, cursor := range c {
+		b = cursor.pack(b)
+	}
+	return b
+}
+
+func readCursors(in *wire.Reader) Cursors {
+	switch Lane(in.Byte()) {
+	case 1:
+		return allAt(readCursor(in))
+	case Lanes:
+		return Cursors{readCursor(in), readCursor(in), readCursor(in)}
+	}
+	in.Fail()
+	return Cursors{}
+}
+
+func appendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+func appendFlag(b []byte, set bool) []byte {
+	if set {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+func readFlag(in *wire.Reader) bool {
+	flag := in.Byte()
+	if flag > 1 {
+		in.Fail()
+	}
+	return flag == 1
+}
+
+// HelloBody begins a session.
+type HelloBody struct {
+	Nonce   uint64
+	Shelves []ShelfCursors
+}
+
+// ShelfCursors is one shelf's part of a Hello.
+type ShelfCursors struct {
+	Epoch uint64
+	Cursors
+}
+
+// Pack returns its wire form.
+func (h HelloBody) Pack() []byte {
+	b := appendNumbers(nil, h.Nonce)
+	for _, s := range h.Shelves {
+		b = s.pack(appendNumbers(b, s.Epoch))
+	}
+	return b
+}
+
+// ReadHello is the inverse of Pack.
+func ReadHello(body []byte) (HelloBody, error) {
+	in := wire.NewReader(body)
+	h := HelloBody{Nonce: in.Uint64()}
+	for in.More() && len(h.Shelves) < maxHelloShelves {
+		h.Shelves = append(h.Shelves, ShelfCursors{in.Uint64(), readCursors(in)})
+	}
+	return h, in.End()
+}
+
+// Row is a report as a page or Bodies has it. If Report has no item, only its name was sent.
+type Row struct {
+	Marks  Marks
+	Name   Name
+	Report evidence.Report
+}
+
+// HasBody says whether the report itself was sent.
+func (r Row) HasBody() bool { return r.Report.Item != "" }
+
+func appendRows(b []byte, rows []Row) []byte {
+	for _, r := range rows {
+		if r.HasBody() {
+			b = r.Report.Pack(appendNumbers(b, uint64(r.Marks)<<1|1))
+		} else {
+			b = append(appendNumbers(b, uint64(r.Marks)<<1), r.Name[:]...)
+		}
+	}
+	return b
+}
+
+// readRows works out no name of a report that is sent whole.
+func readRows(in *wire.Reader) (rows []Row) {
+	for in.More() && len(rows) < PageRows {
+		first := in.Int()
+		row := Row{Marks: Marks(first>>1) & onWire}
+		if first&1 != 0 {
+			row.Report = evidence.ReadReport(in)
+		} else {
+			in.Fill(row.Name[:])
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+// PageBody has a lane's rows of one shelf, from the last page up to a cursor.
+type PageBody struct {
+	Nonce, Number uint64
+	Lane          Lane
+	To            Cursor
+	Rows          []Row
+}
+
+// size is the credit that the page takes.
+func (p PageBody) size() int { return 1 + len(p.Rows) }
+
+// Pack returns its wire form.
+func (p PageBody) Pack() []byte {
+	b := appendNumbers(make([]byte, 0, 32+16*len(p.Rows)), p.Nonce, p.Number, uint64(p.Lane))
+	return appendRows(p.To.pack(b), p.Rows)
+}
+
+// ReadPage is the inverse of Pack. The reports point into the input.
+func ReadPage(body []byte) (PageBody, error) {
+	in := wire.NewReader(body)
+	p := PageBody{in.Uint64(), in.Uint64(), Lane(in.Int()), readCursor(in), readRows(in)}
+	if p.Lane >= Lanes {
+		in.Fail()
+	}
+	return p, in.End()
+}
+
+// AckBody is all that a follower tells its server. Each makes the earlier ones needless.
+type AckBody struct {
+	// Number is that of the last page or Level. Call names the latest call for a Level, or is 0.
+	Nonce, Number, Call uint64
+	// Credit is how much each lane may have sent in this session.
+	Credit [Lanes]uint64
+}
+
+// Pack returns its wire form.
+func (a AckBody) Pack() []byte {
+	return appendNumbers(appendNumbers(make([]byte, 0, 24), a.Nonce, a.Number, a.Call), a.Credit[:]...)
+}
+
+// ReadAck is the inverse of Pack.
+func ReadAck(body []byte) (AckBody, error) {
+	in := wire.NewReader(body)
+	a := AckBody{in.Uint64(), in.Uint64(), in.Uint64(), [Lanes]uint64{in.Uint64(), in.Uint64(), in.Uint64()}}
+	return a, in.End()
+}
+
+// LevelBody answers a call. With a Call of 0 it only lets the follower check the number.
+type LevelBody struct {
+	Nonce, Number, Call uint64
+	Statement
+}
+
+// Pack returns its wire form.
+func (l LevelBody) Pack() []byte {
+	b := appendNumbers(nil, l.Nonce, l.Number, l.Call)
+	if l.Call == 0 {
+		return b
+	}
+	return l.Statement.pack(b)
+}
+
+// ReadLevel is the inverse of Pack.
+func ReadLevel(body []byte) (LevelBody, error) {
+	in := wire.NewReader(body)
+	l := LevelBody{Nonce: in.Uint64(), Number: in.Uint64(), Call: in.Uint64()}
+	if l.Call != 0 {
+		l.Statement = readStatement(in)
+	}
+	return l, in.End()
+}
+
+// Names is the body of a Want, whose flag asks that the reports be verified, or of a Seal, whose flag says that a client waits.
+type Names struct {
+	Flag  bool
+	Names []Name
+}
+
+// Pack returns its wire form.
+func (n Names) Pack() []byte {
+	return appendNames(appendFlag(make([]byte, 0, 1+len(n.Names)*len(Name{})), n.Flag), n.Names)
+}
+
+func appendNames(b []byte, names []Name) []byte {
+	for _, name := range names {
+		b = append(b, name[:]...)
+	}
+	return b
+}
+
+// ReadNames is the inverse of Pack.
+func ReadNames(body []byte) (Names, error) {
+	in := wire.NewReader(body)
+	n := Names{readFlag(in), readNames(in)}
+	if len(n.Names) == 0 {
+		in.Fail()
+	}
+	return n, in.End()
+}
+
+func readNames(in *wire.Reader) (names []Name) {
+	for in.More() && len(names) < SealNames {
+		var name Name
+		in.Fill(name[:])
+		names = append(names, name)
+	}
+	return names
+}
+
+// BodiesBody answers a Want. A row with only a name withdraws that report.
+type BodiesBody struct {
+	Verified bool
+	Rows     []Row
+}
+
+// Pack returns its wire form.
+func (b BodiesBody) Pack() []byte { return appendRows(appendFlag(nil, b.Verified), b.Rows) }
+
+// ReadBodies is the inverse of Pack. The reports point into the input.
+func ReadBodies(body []byte) (BodiesBody, error) {
+	in := wire.NewReader(body)
+	b := BodiesBody{readFlag(in), readRows(in)}
+	return b, in.End()
+}
+
+// AskBody asks a member for receipts.
+type AskBody struct {
+	Urgent  bool
+	Reports []evidence.Report
+}
+
+// Pack returns its wire form.
+func (a AskBody) Pack() []byte {
+	return slices.Concat(appendFlag(nil, a.Urgent), evidence.PackAll(a.Reports))
+}
+
+// ReadAsk is the inverse of Pack. The reports point into the input.
+func ReadAsk(body []byte) (AskBody, error) {
+	in := wire.NewReader(body)
+	a := AskBody{Urgent: readFlag(in)}
+	for in.More() && len(a.Reports) < PageRows {
+		a.Reports = append(a.Reports, evidence.ReadReport(in))
+	}
+	return a, in.End()
+}

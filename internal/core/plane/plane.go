@@ -1,0 +1,378 @@
+// Package plane is a peer's part in counting: it moves reports to the committees that keep them, and gives receipts and tallies.
+// The numbered rules are those of docs/protocol-counting.md.
+//
+// Every peer keeps a log of reports by their own dates, and each neighbour follows its part from a cursor.
+// First delivery, a retry, a backlog, a wipe and a roster change are all a cursor that is behind.
+//
+// Invariant: a cursor never passes a true report that its follower lacks. So a report that an honest peer keeps
+// reaches every honest member of its home, if one path from there is honest and its links are each up at some time.
+//
+// The package performs no I/O and is not safe for concurrent use.
+package plane
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/core/shelf"
+	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Start is what a peer knows of its disk when it starts.
+type Start int
+
+// An empty disk is a Lost one, unless the start is the FirstRun.
+const (
+	Intact   Start = iota
+	FirstRun       // no peer has run with these keys
+	Rebooted       // the whole disk may be a snapshot
+	Lost           // it is an old copy
+)
+
+// Links is what the plane needs to know of them.
+type Links interface {
+	Heard(now time.Duration, id roster.ID) bool
+	// Room returns how many more bytes a link takes now.
+	Room(id roster.ID) int
+}
+
+// Config is what a Plane starts from.
+type Config struct {
+	Disk    *store.Disk
+	Shelves *shelf.Store
+	Links   Links
+	Random  *rand.Rand
+	Start   Start
+	// Budget is the disk that the shelves may take, in bytes, or 0 for DefaultBudget.
+	Budget int64
+	// Rules returns those of an earlier version, or nil if it is not kept.
+	Rules func(version uint64) *rules.Version
+}
+
+// Output is what a tick gives. Messages that are InOrder must be sent so.
+type Output struct {
+	role.Output
+	Tallies []Tally
+}
+
+// Plane is the counting plane of one peer. Adopt must be its first call.
+type Plane struct {
+	Config
+	now   role.Moment
+	out   Output
+	ticks int
+	// work is what is left of this tick's budget.
+	work           params.Work
+	beatAt, tidyAt time.Duration
+	up             map[roster.ID]bool
+	eager          flow.Bucket
+	found          []shelf.Place
+	oldest         uint64 // the first epoch that is kept
+	statement      Statement
+	lostAt         time.Duration
+	damaged        bool
+	term
+	holder
+}
+
+// term is all that begins anew with a roster version.
+type term struct {
+	seat      role.Seat
+	committee int   // or nowhere
+	steps     []int // for each committee, the next on the way there
+	earlier   map[uint64]*rules.Version
+	verdicts  verdicts
+
+	// tables is ascending. The other lists have some of those.
+	tables, loading, loaded, changed, grown []*table
+
+	links map[roster.ID]*link
+	// streams has the mates and the peers on this one's path, ascending. active has all the links that are up.
+	streams, active []*link
+	silent          []int // the committees in which this peer's path is silent
+	wanting         map[Name]time.Duration
+	slowBudget      flow.Bucket
+
+	levels map[roster.ID]level
+	// levelled says that a majority of the committee have been Level, and heardAll that no Level is left to wait for.
+	levelled, heardAll bool
+	newLevels          bool
+	visits             visits
+
+	sealer
+	held      flow.FIFO[held]
+	uncalled  bool
+	inquiries []*inquiry
+}
+
+// New starts a plane from what its shelves hold.
+func New(cfg Config) *Plane {
+	cfg.Budget = cmp.Or(cfg.Budget, DefaultBudget)
+	p := &Plane{Config: cfg, up: map[roster.ID]bool{}, eager: flow.NewBucket(eagerRows, 2*eagerRows)}
+	p.recallStatement()
+	return p
+}
+
+// Version returns the latest under which the peer has counted, on this disk, or 0. It must not Adopt an earlier one.
+func (p *Plane) Version() uint64 {
+	if len(p.statement.Eras) == 0 {
+		return 0
+	}
+	return p.era().Version
+}
+
+// Adopt puts a version in force. A peer with no seat, whose Router is nil, only hands over what it has.
+func (p *Plane) Adopt(now role.Moment, seat role.Seat) {
+	p.now = now
+	open := p.inquiries
+	p.term = term{
+		seat: seat, committee: nowhere, earlier: map[uint64]*rules.Version{},
+		wanting: map[Name]time.Duration{}, levels: map[roster.ID]level{},
+	}
+	p.beginEra()
+	p.takeSeat()
+	p.forgetTables()
+	p.layLinks()
+	for _, id := range slices.Sorted(maps.Keys(p.up)) {
+		p.LinkUp(id)
+	}
+	p.out.Relink = true
+	for _, q := range open {
+		p.askAnew(q)
+	}
+}
+
+func (p *Plane) takeSeat() {
+	layout := p.seat.Rules.Layout
+	rate := max(leastSlowRows, slowRows/float64(layout.Committees()))
+	p.slowBudget = flow.NewBucket(rate, rate)
+	if !p.seated() {
+		return
+	}
+	p.committee = p.seat.Committee()
+	for committee := range layout.Committees() {
+		p.steps = append(p.steps, layout.Toward(p.committee, committee))
+	}
+	p.turns = flow.NewBucket(1/sealEvery.Seconds(), 1)
+	p.extra = flow.NewBucket(params.ExtraTurns/float64(p.seat.Seats()), params.ExtraTurnBurst)
+	p.sealer.ration = p.newRation(1)
+}
+
+// forgetTables leaves only what the store knows. Shelves whose summaries are behind are read again.
+func (p *Plane) forgetTables() {
+	p.tables, p.loading, p.loaded, p.changed, p.grown = nil, nil, nil, nil, nil
+	p.owing, p.asking, p.timers, p.goodPaths = nil, map[Name]*ask{}, flow.Timers[*ask]{}, map[int]int{}
+	for _, epoch := range p.Shelves.Epochs() {
+		t := &table{epoch: epoch}
+		if !p.Shelves.Damaged() {
+			t.summary = readSummary(p.Shelves.Summary(epoch), p.version())
+		}
+		p.tables = append(p.tables, t)
+		if t.unsaved > 0 || !p.summed(t) {
+			p.owing = append(p.owing, t)
+		}
+	}
+	slices.Reverse(p.owing)
+}
+
+func (p *Plane) version() uint64 { return p.seat.Rules.Roster.Version }
+
+func (p *Plane) seated() bool { return p.seat.Router != nil }
+
+// rulesOf returns those of the version in force or an earlier one, or nil.
+func (p *Plane) rulesOf(version uint64) *rules.Version {
+	if version == p.version() {
+		return p.seat.Rules
+	}
+	if version > 0 && p.earlier[version] == nil {
+		p.earlier[version] = p.Rules(version)
+	}
+	return p.earlier[version]
+}
+
+func (p *Plane) epochAfter(d time.Duration) uint64 {
+	return p.seat.Rules.Genesis.EpochAt(p.now.Wall.Add(d))
+}
+
+func (p *Plane) budget() params.Work { return params.Work(p.now.Budget(int(tickWork))) }
+
+// busy says that messages should wait for their links' slots, and so share frames.
+func (p *Plane) busy() bool { return p.eager.Tokens(p.now.Mono) <= 0 }
+
+// Take takes one of the plane's messages, of which it keeps no bytes. A routed one must be for this peer.
+// It returns the work that this causes, and false if no honest peer would have made the message.
+func (p *Plane) Take(now role.Moment, from roster.ID, m wire.Message) (work params.Work, honest bool) {
+	p.now = now
+	switch l := p.links[from]; {
+	case m.Version != p.version():
+		return 0, true
+	case !m.Routed && (l == nil || !l.up):
+		return 0, true
+	case !m.Routed:
+		return 0, p.takeFromLink(l, m)
+	case !p.seated():
+		return 0, true
+	}
+	switch m.Kind {
+	case Ask:
+		return p.takeAsk(m)
+	case wire.Receipt:
+		return p.takeReceipt(m)
+	case wire.Question:
+		return p.takeQuestion(m)
+	case wire.Answer:
+		return p.takeAnswer(m)
+	}
+	return 0, false
+}
+
+func (p *Plane) takeFromLink(l *link, m wire.Message) (honest bool) {
+	switch m.Kind {
+	case Hello:
+		return taking(m.Body, ReadHello, func(h HelloBody) { p.takeHello(l, h) })
+	case Ack:
+		return taking(m.Body, ReadAck, func(a AckBody) { p.takeAck(l, a) })
+	case Want:
+		return taking(m.Body, ReadNames, func(n Names) { p.takeWant(l, m.Epoch, n) })
+	case Page:
+		return taking(slices.Clone(m.Body), ReadPage, func(page PageBody) { p.takePage(l, m.Epoch, page) })
+	case Bodies:
+		return taking(slices.Clone(m.Body), ReadBodies, func(b BodiesBody) { p.takeBodies(l, m.Epoch, b) })
+	case Level:
+		return taking(m.Body, ReadLevel, func(body LevelBody) { p.takeLevel(l, body) })
+	case wire.Seal:
+		return taking(m.Body, ReadNames, func(n Names) { p.takeSeal(l, m.Epoch, n) })
+	case wire.Signature:
+		return p.takeSignature(l, slices.Clone(m.Body))
+	}
+	return false
+}
+
+// taking passes on a body that can be read, and says whether it could.
+func taking[T any](body []byte, read func([]byte) (T, error), take func(T)) bool {
+	value, err := read(body)
+	if err == nil {
+		take(value)
+	}
+	return err == nil
+}
+
+// Tick does what is due, within its budget.
+func (p *Plane) Tick(now role.Moment) Output {
+	p.now = now
+	p.ticks++
+	p.work = p.budget()
+	p.checkDisk()
+	p.dateLosses()
+	p.loadTables()
+	if p.seated() {
+		p.tickSeated()
+	}
+	p.work = max(p.work, p.budget()/2) // What has been taken must go on, however much more is coming.
+	p.tendLinks()
+	p.serveLinks()
+	if now.Mono >= p.tidyAt {
+		p.tidyAt = now.Mono + summaryGap
+		p.tidyTables()
+	}
+	p.countSaved()
+	out := p.out
+	p.out = Output{}
+	return out
+}
+
+func (p *Plane) tickSeated() {
+	p.work = max(p.work, p.budget()/2)
+	for l := range p.inTurn {
+		p.signSeals(l)
+	}
+	p.work = max(p.work, p.budget()/2)
+	p.followLinks()
+	p.seal()
+	p.closeSeals()
+	if p.now.Connected {
+		p.sweepShelves()
+		p.sendAsks()
+	}
+	if p.now.Mono >= p.beatAt {
+		p.beatAt = p.now.Mono + beat
+		p.detour()
+		p.forgetWants()
+		p.noteTaken()
+		p.planVisits()
+	}
+	if p.newLevels || p.now.Mono == p.beatAt-beat {
+		p.newLevels = false
+		p.mend()
+	}
+	p.answerHeld()
+	p.inquire()
+}
+
+// tendLinks begins and ends sessions, and opens the slots that have come.
+func (p *Plane) tendLinks() {
+	for _, l := range p.active {
+		switch follows := p.seated() && p.follows(l); {
+		case !follows:
+			l.follower = nil
+		case l.follower == nil && p.now.Mono >= l.greetAt:
+			p.greet(l)
+		}
+	}
+	if p.seated() {
+		p.callForLevels()
+	}
+	for _, l := range p.active {
+		inSlot := p.turn(l)
+		if inSlot && l.server != nil {
+			p.openSlot(l)
+		}
+		if l.follower != nil {
+			p.acknowledge(l, inSlot)
+		}
+	}
+}
+
+// Status is for operators.
+type Status struct {
+	// CaughtUp says that the member has all that it can get from its mates. Until then Awaited has those that are silent.
+	CaughtUp bool
+	Awaited  []roster.ID
+	// LostUntil is the first epoch whose tallies the member can vouch for, if it has lost reports for good. Otherwise it is 0.
+	LostUntil uint64
+	// Unsaved is how many own reports have no receipt. Saved counts those that have got one since the start.
+	Unsaved int
+	Saved   uint64
+	// Full says that the shelves have used up their budget.
+	Full bool
+}
+
+// Status describes the plane.
+func (p *Plane) Status() Status {
+	s := Status{Saved: p.saved, Full: p.Shelves.Bytes() >= p.Budget}
+	for _, t := range p.owing {
+		s.Unsaved += t.unsaved
+	}
+	if !p.seated() {
+		return s
+	}
+	e := p.era()
+	vouches := max(e.Own, e.Doubt) <= p.seat.Rules.FirstCounted(p.now.Epoch)
+	s.CaughtUp = p.levelled && (vouches || p.heardAll)
+	if s.CaughtUp && !vouches {
+		s.LostUntil = e.Own + p.seat.Rules.Reach()
+	}
+	if !s.CaughtUp {
+		s.Awaited = slices.DeleteFunc(slices.Clone(p.seat.Router.Mates), p.heard)
+	}
+	return s
+}

@@ -1,0 +1,336 @@
+package plane
+
+// This file is the member's part in receipts: rule 7.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+type sealer struct {
+	asked []asked
+	// urgent says that a client waits for one of those.
+	urgent       bool
+	turns, extra flow.Bucket
+	ration       flow.Bucket // of slow reports
+	seals        []*ownSeal
+}
+
+// asked is a report that waits for a seal, with the way that its Ask came.
+type asked struct {
+	evidence.Report
+	name Name
+	came wire.Message
+	at   time.Duration
+	slow bool
+}
+
+type ownSeal struct {
+	rules.Seal
+	epoch   uint64
+	batches []*rules.Batch
+	// replies has the header of each holder's receipt.
+	replies map[roster.ID]wire.Message
+	urgent  bool
+	made    time.Duration
+	// This member signs once the log is safe up to mark.
+	mark       store.Mark
+	signatures []rules.Signature
+	heard      map[roster.ID]bool
+}
+
+// awaitedSeal is a mate's. Once all its reports are logged it has a root, and is signed when the log is safe up to mark.
+type awaitedSeal struct {
+	Names
+	epoch  uint64
+	came   time.Duration
+	lookAt time.Duration
+	root   []byte
+	mark   store.Mark
+}
+
+// newRation returns so many times a sealer's. That is enough for the asks of one relay at its limit.
+func (p *Plane) newRation(times float64) flow.Bucket {
+	rate := times * max(leastSlowSeals, 2*params.MailPerSecond/float64(p.seat.Rules.Layout.Committees()))
+	return flow.NewBucket(rate, 2*rate*sealEvery.Seconds())
+}
+
+func (p *Plane) takeAsk(m wire.Message) (work params.Work, honest bool) {
+	ask, err := ReadAsk(slices.Clone(m.Body))
+	if err != nil || m.Detoured || !slices.Contains(p.seat.Router.Serves, m.Path) || m.Epoch > p.lastServed() {
+		return 0, err == nil
+	}
+	m.Body = nil
+	v := p.seat.Rules
+	for _, r := range ask.Reports {
+		// Only its holder may ask, or a liar could have the receipt sent down its own path.
+		ours := placesUnder(v, r.Item).of(p.committee) != 0 && v.RelayOf(r.Holder) == m.Origin
+		if ours && v.EpochOf(r) == m.Epoch && p.mayBeTrue(r) && len(p.asked) < maxAsked {
+			p.asked = append(p.asked, asked{Report: r, name: NameOf(r), came: m, at: p.now.Mono})
+			p.sealer.urgent = p.sealer.urgent || ask.Urgent
+		}
+	}
+	return params.Work(len(ask.Reports)) * params.SignatureWork, true
+}
+
+// seal makes one seal for each shelf that has been asked about. Slow reports have their own, so that they hold up no others.
+func (p *Plane) seal() {
+	p.seals = slices.DeleteFunc(p.seals, func(s *ownSeal) bool { return p.now.Mono > s.made+SealLife })
+	if len(p.asked) == 0 || len(p.seals) >= maxSeals || !p.hasRoom(FirstLane) {
+		return
+	}
+	urgent := p.sealer.urgent
+	if len(p.asked) < SealNames && !p.turns.Take(p.now.Mono) && !(urgent && p.extra.Take(p.now.Mono)) {
+		return
+	}
+	p.sealer.urgent = false
+	kept := p.keepAsked(p.rationAsked())
+	slices.SortStableFunc(kept, func(a, b asked) int {
+		return cmp.Or(compareFlags(a.slow, b.slow), cmp.Compare(b.came.Epoch, a.came.Epoch), cmp.Compare(a.Holder, b.Holder))
+	})
+	for len(kept) > 0 && len(p.seals) < maxSeals {
+		end := slices.IndexFunc(kept, func(a asked) bool { return a.slow != kept[0].slow || a.came.Epoch != kept[0].came.Epoch })
+		if end < 0 {
+			end = len(kept)
+		}
+		end = min(end, SealNames)
+		p.openSeal(kept[:end], urgent)
+		kept = kept[end:]
+	}
+}
+
+func compareFlags(a, b bool) int { return cmp.Compare(appendFlag(nil, a)[0], appendFlag(nil, b)[0]) }
+
+// rationAsked takes up to a seal's worth of the reports that wait, each once. It drops slow ones beyond the ration, before they are verified.
+func (p *Plane) rationAsked() (taken []asked) {
+	seen, waiting := map[Name]bool{}, p.asked[:0]
+	for _, a := range p.asked {
+		t := p.table(a.came.Epoch)
+		switch {
+		case t == nil || seen[a.name] || p.now.Mono > a.at+SealLife:
+			continue
+		case len(taken) == SealNames || !p.open(t):
+			waiting = append(waiting, a)
+			continue
+		}
+		seen[a.name] = true
+		if known := t.find(a.name); known != nil {
+			a.slow = known.marks.has(Slow)
+		} else {
+			at := placesUnder(p.seat.Rules, a.Item)
+			a.slow = p.allowed(t, a.Holder, at, at.of(p.committee)) <= 0
+		}
+		if !a.slow || p.hasRoom(SlowLane) && p.sealer.ration.Take(p.now.Mono) {
+			taken = append(taken, a)
+		}
+	}
+	clear(p.asked[len(waiting):])
+	p.asked = waiting
+	return taken
+}
+
+// keepAsked verifies reports, so that no forgery spoils a seal, and shares those that are true.
+func (p *Plane) keepAsked(all []asked) (kept []asked) {
+	reports := make([]evidence.Report, len(all))
+	for i, a := range all {
+		reports[i] = a.Report
+	}
+	for i, isTrue := range p.verify(reports...) {
+		if isTrue && p.share(p.table(all[i].came.Epoch), all[i]) {
+			kept = append(kept, all[i])
+		}
+	}
+	return kept
+}
+
+func (p *Plane) share(t *table, a asked) bool {
+	if known := t.find(a.name); known != nil {
+		return p.mark(t, known, Shared)
+	}
+	return p.add(t, a.name, a.Report, p.settle(Shared|p.lateness(t), placesUnder(p.seat.Rules, a.Item)))
+}
+
+func (p *Plane) openSeal(all []asked, urgent bool) {
+	s := &ownSeal{
+		epoch: all[0].came.Epoch, replies: map[roster.ID]wire.Message{}, heard: map[roster.ID]bool{},
+		urgent: urgent, made: p.now.Mono, mark: p.awaitDisk(urgent),
+	}
+	names := Names{Flag: urgent}
+	var reports []evidence.Report
+	for _, a := range all {
+		names.Names, reports = append(names.Names, a.name), append(reports, a.Report)
+		s.replies[a.Holder] = a.came.Reply(wire.Receipt, nil)
+	}
+	s.batches = Batches(p.seat.Rules, p.committee, reports)
+	s.Seal = rules.NewSeal(s.batches...)
+	p.seals = append(p.seals, s)
+	body := names.Pack()
+	for _, l := range p.active {
+		if l.mate && p.Links.Heard(p.now.Mono, l.id) {
+			p.send(l, wire.Seal, s.epoch, body, !urgent && p.busy())
+		}
+	}
+}
+
+func (p *Plane) awaitDisk(urgent bool) store.Mark {
+	if urgent {
+		return p.Disk.Await()
+	}
+	p.Disk.Want()
+	return p.Disk.Appended()
+}
+
+// Batches returns those whose roots a committee's seal has. It returns nil unless the reports are ascending by holder.
+func Batches(v *rules.Version, committee int, reports []evidence.Report) (batches []*rules.Batch) {
+	for some := range slices.Chunk(reports, rules.MaxBatchReports/2) {
+		var pledged []evidence.Report
+		for _, r := range some {
+			pledged = append(pledged, r)
+			if placesUnder(v, r.Item).of(committee) == ToTwin {
+				pledged = append(pledged, r)
+			}
+		}
+		batch, err := rules.NewBatch(pledged)
+		if err != nil {
+			return nil
+		}
+		batches = append(batches, batch)
+	}
+	return batches
+}
+
+func (p *Plane) takeSeal(l *link, epoch uint64, names Names) {
+	if l.mate && len(l.seals) < 2*maxSeals {
+		l.seals = append(l.seals, &awaitedSeal{Names: names, epoch: epoch, came: p.now.Mono})
+	}
+}
+
+// signSeals signs each of a mate's whose reports are all on the disk.
+func (p *Plane) signSeals(l *link) {
+	l.seals = slices.DeleteFunc(l.seals, func(s *awaitedSeal) bool {
+		if p.now.Mono > s.came+SealLife || s.root == nil && !p.gather(l, s) {
+			return true
+		}
+		if s.root == nil || !p.Disk.Safe(s.mark) {
+			return false
+		}
+		p.send(l, wire.Signature, s.epoch, append(s.root, p.sign(s.epoch, [32]byte(s.root))...), !s.Flag && p.busy())
+		return true
+	})
+}
+
+func (p *Plane) sign(epoch uint64, root [32]byte) []byte {
+	p.work -= params.SignatureWork
+	v := p.seat.Rules
+	return v.Network.Sign(p.seat.Key, rules.ReceiptDomain, rules.ReceiptBody(v.Period(epoch), p.committee, root))
+}
+
+// gather gives a seal its root, once all its reports are shared and not slow. It returns false if they never can be.
+func (p *Plane) gather(l *link, s *awaitedSeal) bool {
+	if p.now.Mono < s.lookAt || p.work <= 0 || s.epoch > p.lastServed() {
+		return true
+	}
+	t := p.table(s.epoch)
+	if t == nil || !p.open(t) {
+		return t != nil
+	}
+	s.lookAt = p.now.Mono + params.Tick
+	var missing []Row
+	ready := true
+	for _, name := range s.Names.Names {
+		p.work -= params.NameWork
+		switch r := t.find(name); {
+		case r == nil:
+			missing = append(missing, Row{Marks: Shared, Name: name})
+		case r.places.of(p.committee) == 0 || !r.marks.has(toAny):
+			return false
+		case r.marks.has(Slow) && !l.ration.Take(p.now.Mono), !p.mark(t, r, Shared):
+			ready = false
+		}
+	}
+	if len(missing) == 0 {
+		return !ready || p.findRoot(t, s)
+	}
+	waited := s.Flag || !p.busy() || p.now.Mono >= s.came+wantAfter
+	if waited && l.follower != nil && l.owed[KeptLane] < Credit && len(l.follower.asked) < int(Lanes)*Credit {
+		p.want(l, KeptLane, t, missing)
+	}
+	return true
+}
+
+func (p *Plane) findRoot(t *table, s *awaitedSeal) bool {
+	reports := make([]evidence.Report, len(s.Names.Names))
+	for i, name := range s.Names.Names {
+		if reports[i] = p.named(t, name); reports[i].Item == "" {
+			return false
+		}
+	}
+	batches := Batches(p.seat.Rules, p.committee, reports)
+	if batches == nil {
+		return false
+	}
+	root := rules.NewSeal(batches...).Root
+	s.root, s.mark = root[:], p.awaitDisk(s.Flag)
+	return true
+}
+
+// takeSignature returns false for a malformed one. Each mate is heard once for a seal.
+func (p *Plane) takeSignature(l *link, body []byte) bool {
+	const rootBytes = 32
+	if len(body) != rootBytes+sig.SignatureSize {
+		return false
+	}
+	for _, s := range p.seals {
+		if l.mate && s.Root == [32]byte(body) && !s.heard[l.id] {
+			s.heard[l.id] = true
+			s.signatures = append(s.signatures, rules.Signature{Member: l.id, Bytes: body[rootBytes:]})
+		}
+	}
+	return true
+}
+
+// closeSeals sends the receipts of those that have a majority.
+func (p *Plane) closeSeals() {
+	v := p.seat.Rules
+	majority := v.Layout.Majority(p.committee)
+	p.seals = slices.DeleteFunc(p.seals, func(s *ownSeal) bool {
+		if !s.heard[p.seat.Self] && p.Disk.Safe(s.mark) {
+			s.heard[p.seat.Self] = true
+			s.signatures = append(s.signatures, rules.Signature{Member: p.seat.Self, Bytes: p.sign(s.epoch, s.Root)})
+		}
+		for len(s.signatures) >= majority {
+			p.work -= params.Work(majority) * params.SignatureWork
+			liars := v.FalseSigners(s.signatures[:majority], rules.ReceiptDomain, rules.ReceiptBody(v.Period(s.epoch), p.committee, s.Root))
+			if len(liars) == 0 {
+				p.sendReceipts(s, s.signatures[:majority])
+				return true
+			}
+			s.signatures = slices.DeleteFunc(s.signatures, func(by rules.Signature) bool { return slices.Contains(liars, by.Member) })
+		}
+		return false
+	})
+}
+
+func (p *Plane) sendReceipts(s *ownSeal, signatures []rules.Signature) {
+	slices.SortFunc(signatures, func(a, b rules.Signature) int { return cmp.Compare(a.Member, b.Member) })
+	inclusions := make([][]rules.Inclusion, len(s.batches))
+	for i, b := range s.batches {
+		inclusions[i] = b.Inclusions()
+	}
+	for _, in := range s.Extend(inclusions) {
+		m := s.replies[in.Holder]
+		m.Body = rules.Receipt{Epoch: s.epoch, Committee: p.committee, Inclusion: in, Signatures: signatures}.Pack()
+		m.Lazy = !s.urgent && p.busy()
+		p.out.Send(m)
+	}
+}

@@ -1,0 +1,349 @@
+package plane
+
+// This file is a link's serving end: rules 1 and 5.
+
+import (
+	"cmp"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// server is one session.
+type server struct {
+	nonce, number uint64
+	// numberAtSlot is what number was at the last slot. An Ack that stays below it shows a loss.
+	numberAtSlot, acked uint64
+	sent, credit        [Lanes]uint64
+	called, answered    uint64
+
+	// behind has the shelves that the follower has yet to be served in full, newest first.
+	behind []*progress
+	// due says of each lane that it is to be served now, and not in the next slot.
+	due   [Lanes]bool
+	room  int // the bytes that the link takes in this tick
+	wants flow.FIFO[wanted]
+}
+
+type progress struct {
+	table *table
+	// at is how far each lane has been served, and said how far the follower knows that.
+	at, said Cursors
+	// Rows from bodiesFrom on came during the session, so the follower is unlikely to have them.
+	bodiesFrom int
+}
+
+type wanted struct {
+	epoch uint64
+	Names
+}
+
+// maxWants is a little over what an honest follower can ask for at a time.
+const maxWants = 4 * int(Lanes) * Credit / PageRows
+
+func (p *Plane) takeHello(l *link, h HelloBody) {
+	if p.now.Mono < l.listenAt || l.committee == nowhere {
+		return
+	}
+	l.listenAt = p.now.Mono + helloGap/2
+	l.server = &server{nonce: h.Nonce, due: [Lanes]bool{true, true, true}}
+	cursors := map[uint64]Cursors{}
+	for _, s := range h.Shelves {
+		cursors[s.Epoch] = s.Cursors
+	}
+	for _, t := range slices.Backward(p.tables) {
+		at := cursors[t.epoch]
+		if !p.summed(t) || at != allAt(t.whole) {
+			l.server.behind = append(l.server.behind, &progress{table: t, at: at, said: at, bodiesFrom: t.whole.Rows})
+		}
+	}
+	for _, t := range p.loaded {
+		for i := 0; l.mate && i < len(t.rows); i++ {
+			t.rows[i].told &^= 1 << l.seat
+		}
+	}
+}
+
+func (p *Plane) takeAck(l *link, a AckBody) {
+	s := l.server
+	if s == nil || s.nonce != a.Nonce {
+		if l.committee != nowhere && p.now.Mono >= l.listenAt {
+			p.send(l, Level, 0, LevelBody{Nonce: a.Nonce}.Pack(), false)
+		}
+		return
+	}
+	s.acked, s.called = a.Number, max(s.called, a.Call)
+	for lane, credit := range a.Credit {
+		s.credit[lane] = max(s.credit[lane], credit)
+	}
+}
+
+func (p *Plane) takeWant(l *link, epoch uint64, names Names) {
+	if l.server != nil && l.server.wants.Len() < maxWants && len(names.Names) <= PageRows {
+		l.server.wants.Push(wanted{epoch, names})
+	}
+}
+
+// noteGrowth comes before a shelf gains a row. Every session that was at its end is then behind.
+func (p *Plane) noteGrowth(t *table, marks Marks) {
+	if marks.has(Own) && p.seated() {
+		p.eager.Spend(p.now.Mono, float64(p.seat.Seats()))
+	} else if marks&toAny != 0 {
+		p.eager.Spend(p.now.Mono, 1)
+	}
+	if t.grown {
+		return
+	}
+	t.grown = true
+	p.grown = append(p.grown, t)
+	for _, l := range p.active {
+		if l.server == nil || l.index == nowhere {
+			continue
+		}
+		i, found := slices.BinarySearchFunc(l.server.behind, t.epoch, func(at *progress, epoch uint64) int { return cmp.Compare(epoch, at.table.epoch) })
+		if !found {
+			at := &progress{table: t, at: allAt(t.whole), said: allAt(t.whole), bodiesFrom: t.whole.Rows}
+			l.server.behind = slices.Insert(l.server.behind, i, at)
+		}
+	}
+}
+
+// hurry has the reports that are on their first way leave in this tick.
+func (p *Plane) hurry() {
+	for _, l := range p.streams {
+		if l.server != nil {
+			l.server.due = [Lanes]bool{true, true, true}
+		}
+	}
+}
+
+// openSlot has all of a link's lanes served. It also lets the follower notice that the last pages were lost.
+func (p *Plane) openSlot(l *link) {
+	s := l.server
+	s.due = [Lanes]bool{true, true, true}
+	if s.acked < s.numberAtSlot && s.number == s.numberAtSlot {
+		p.send(l, Level, 0, LevelBody{Nonce: s.nonce, Number: s.number}.Pack(), true)
+	}
+	s.numberAtSlot = s.number
+}
+
+// serveLinks serves every link's first lane before any other, so that a backlog holds up no new report.
+func (p *Plane) serveLinks() {
+	if len(p.grown) > 0 && p.eager.Tokens(p.now.Mono) > 0 {
+		p.hurry()
+	}
+	for _, t := range p.grown {
+		t.grown = false
+	}
+	p.grown = p.grown[:0]
+	for l := range p.inTurn {
+		if s := l.server; s != nil {
+			if s.called > s.answered {
+				s.due[FirstLane], s.due[KeptLane] = true, true
+			}
+			if s.due != [Lanes]bool{} || s.wants.Len() > 0 {
+				s.room = p.Links.Room(l.id)
+			}
+			p.serveLane(l, FirstLane)
+			p.serveWants(l)
+		}
+	}
+	for lane := KeptLane; lane < Lanes; lane++ {
+		for l := range p.inTurn {
+			if l.server != nil {
+				p.serveLane(l, lane)
+			}
+		}
+	}
+	for _, l := range p.active {
+		if l.server != nil && l.server.called > l.server.answered {
+			p.serveLevel(l)
+		}
+	}
+}
+
+// lastServed returns the last epoch that every honest follower takes.
+func (p *Plane) lastServed() uint64 { return p.epochAfter(clock.Skew) }
+
+func (p *Plane) serveLane(l *link, lane Lane) {
+	s := l.server
+	if !s.due[lane] {
+		return
+	}
+	last := p.lastServed()
+	s.due[lane] = false
+	for _, at := range s.behind {
+		if at.table.epoch >= p.oldest && at.table.epoch <= last && !p.serveShelf(l, lane, at) {
+			s.due[lane] = true
+			break
+		}
+	}
+	if lane == SlowLane {
+		s.behind = slices.DeleteFunc(s.behind, func(at *progress) bool {
+			return at.table.epoch < p.oldest || !at.table.grown && p.summed(at.table) && at.said == allAt(at.table.whole)
+		})
+	}
+}
+
+// serveShelf says whether it has come to the shelf's end.
+func (p *Plane) serveShelf(l *link, lane Lane, at *progress) bool {
+	s, t := l.server, at.table
+	if at.said[lane] == t.whole && p.summed(t) {
+		return true
+	}
+	if !s.mayServe(lane) || p.work <= 0 || !p.open(t) {
+		return false
+	}
+	if c := at.at[lane]; c.Rows > len(t.rows) || c != t.cursorAt(c.Rows) {
+		at.at[lane] = Cursor{}
+	}
+	for at.said[lane] != t.whole {
+		if !s.mayServe(lane) || p.work <= 0 {
+			return false
+		}
+		page := p.nextPage(l, lane, at)
+		switch {
+		case len(page.Rows) == 0 && l.index == nowhere: // It keeps no cursors.
+		case len(page.Rows) == 0 && p.recent(t.epoch) && l.slot%tidyBeats != 0:
+			return true
+		default:
+			s.number++
+			s.sent[lane] += uint64(page.size())
+			page.Number = s.number
+			body := page.Pack()
+			s.room -= len(body)
+			p.send(l, Page, t.epoch, body, len(page.Rows) == 0 && p.recent(t.epoch))
+		}
+		at.said[lane] = at.at[lane]
+	}
+	return true
+}
+
+func (s *server) mayServe(lane Lane) bool { return s.sent[lane] < s.credit[lane] && s.room > 0 }
+
+// nextPage moves a lane on, by a full page or to the shelf's end.
+func (p *Plane) nextPage(l *link, lane Lane, at *progress) PageBody {
+	t, i := at.table, at.at[lane].Rows
+	page := PageBody{Nonce: l.server.nonce, Lane: lane}
+	for ; i < len(t.rows) && len(page.Rows) < PageRows; i++ {
+		r := &t.rows[i]
+		p.work -= skipWork
+		if r.marks.has(Slow) != (lane == SlowLane) {
+			continue
+		}
+		marks, first := p.owes(l, r)
+		if marks == 0 || lane != SlowLane && first != (lane == FirstLane) {
+			continue
+		}
+		served := Row{Marks: marks, Name: r.name}
+		if first && i >= at.bodiesFrom && p.recent(t.epoch) {
+			if report, intact := p.report(t, r); intact {
+				served.Report = report
+			}
+		}
+		page.Rows = append(page.Rows, served)
+	}
+	at.at[lane] = t.cursorAt(i)
+	page.To = at.at[lane]
+	return page
+}
+
+// owes is rule 1. It returns the marks with which a row goes down a link, and whether it is then on its first way.
+func (p *Plane) owes(l *link, r *row) (marks Marks, first bool) {
+	old := r.marks.has(earlier | Late)
+	switch {
+	case l.mate:
+		if r.marks.has(Own) && r.marks.has(toAny) {
+			marks = r.marks & (Own | toAny | Shared)
+		} else if r.marks.has(Shared) && r.told>>l.seat&1 == 0 {
+			marks = Shared
+		}
+		return marks, marks.has(Own) && !old
+	case l.onPath():
+		ahead := r.places.where(func(committee int) bool { return p.steps[committee] == l.committee })
+		if marks = ahead & r.marks; marks != 0 {
+			return marks, !old
+		}
+		if r.marks.has(keeper) {
+			return ahead & ToHome, false
+		}
+	case r.marks.has(earlier):
+		return r.marks & r.places.of(l.committee), false
+	}
+	return 0, false
+}
+
+// serveWants verifies what it sends if it is asked to, and withdraws what is false.
+func (p *Plane) serveWants(l *link) {
+	s := l.server
+	for s.wants.Len() > 0 && s.room > 0 && p.work > 0 {
+		want := s.wants.Front()
+		i, found := p.search(want.epoch)
+		if found && !p.open(p.tables[i]) {
+			return
+		}
+		s.wants.Pop()
+		rows := make([]Row, len(want.Names.Names))
+		for k, name := range want.Names.Names {
+			rows[k].Name = name
+			if found {
+				rows[k].Report = p.named(p.tables[i], name)
+			}
+		}
+		if want.Flag {
+			p.withdrawForgeries(rows)
+		}
+		body := BodiesBody{want.Flag, rows}.Pack()
+		s.room -= len(body)
+		p.send(l, Bodies, want.epoch, body, false)
+	}
+}
+
+// named returns a report of an open table, or the zero value.
+func (p *Plane) named(t *table, name Name) evidence.Report {
+	if r := t.find(name); r != nil {
+		if report, intact := p.report(t, r); intact {
+			return report
+		}
+	}
+	return evidence.Report{}
+}
+
+// withdrawForgeries leaves only the names of those rows whose reports are false. It says whether there were any.
+func (p *Plane) withdrawForgeries(rows []Row) (found bool) {
+	var reports []evidence.Report
+	var of []*Row
+	for i := range rows {
+		if rows[i].HasBody() {
+			reports, of = append(reports, rows[i].Report), append(of, &rows[i])
+		}
+	}
+	for i, isTrue := range p.verify(reports...) {
+		if !isTrue {
+			of[i].Report, found = evidence.Report{}, true
+		}
+	}
+	return found
+}
+
+// serveLevel answers a call, once the follower has been served all of the window that is not slow.
+func (p *Plane) serveLevel(l *link) {
+	s, first, last := l.server, rules.Before(p.floor(), 1), p.lastServed()
+	for _, at := range s.behind {
+		t := at.table
+		if t.epoch < max(first, p.oldest) {
+			break
+		}
+		served := p.summed(t) && at.at[FirstLane] == t.whole && at.at[KeptLane] == t.whole
+		if t.epoch <= last && !served {
+			return
+		}
+	}
+	p.checkDisk()
+	s.number++
+	s.answered = s.called
+	p.send(l, Level, 0, LevelBody{s.nonce, s.number, s.called, p.statement}.Pack(), false)
+}

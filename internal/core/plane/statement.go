@@ -1,0 +1,150 @@
+package plane
+
+import (
+	"math"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Never is the epoch from which a peer vouches that vouches for nothing.
+const Never = math.MaxInt32
+
+// A Statement says from which shelves on a peer lacks no saved report.
+type Statement struct {
+	// Lost and Rebooted are the first epochs that the peer's last loss, and its last reboot, cannot have touched.
+	// They speak for the versions that have no Era.
+	Lost, Rebooted uint64
+	Eras           []Era // ascending
+}
+
+// An Era is a Statement's part for one roster version. Only the last can change.
+type Era struct {
+	Version uint64
+	// From Own on, the peer has every saved report that it signed for under this version.
+	Own uint64
+	// From Past on, it has every report that earlier versions saved, if its committee is the home or twin under this one.
+	Past uint64
+	// Before Doubt, those two hold only if its disk is no snapshot.
+	Doubt uint64
+}
+
+func (e Era) whole() uint64  { return max(e.Own, e.Past) }
+func (e Era) latest() uint64 { return max(e.Own, e.Past, e.Doubt) }
+
+// Under returns the Era of a version. A peer that has none never served that version, unless it has forgotten doing so.
+func (s Statement) Under(r *roster.Roster) Era {
+	if i := slices.IndexFunc(s.Eras, func(e Era) bool { return e.Version == r.Version }); i >= 0 {
+		return s.Eras[i]
+	}
+	e := Era{Version: r.Version, Past: Never}
+	if r.FromEpoch < s.Lost {
+		e.Own = s.Lost
+	}
+	if r.FromEpoch < s.Rebooted {
+		e.Doubt = s.Rebooted
+	}
+	return e
+}
+
+// Pack returns its form on the wire, and in the store's state.
+func (s Statement) Pack() []byte { return s.pack(nil) }
+
+func (s Statement) pack(b []byte) []byte {
+	b = appendNumbers(b, s.Lost, s.Rebooted, uint64(len(s.Eras)))
+	for _, e := range s.Eras {
+		b = appendNumbers(b, e.Version, e.Own, e.Past, e.Doubt)
+	}
+	return b
+}
+
+func readStatement(in *wire.Reader) Statement {
+	epoch := func() uint64 { return uint64(in.Int()) }
+	s := Statement{Lost: epoch(), Rebooted: epoch()}
+	eras := in.Int()
+	if eras > maxEras {
+		in.Fail()
+	}
+	for range min(eras, maxEras) {
+		s.Eras = append(s.Eras, Era{in.Uint64(), epoch(), epoch(), epoch()})
+	}
+	return s
+}
+
+// hearing is the statements of peers, of whose reports the listener has all that matter.
+type hearing map[roster.ID]Statement
+
+// committee is what one committee's members have stated of one version.
+type committee struct {
+	size int
+	eras []Era
+}
+
+func (h hearing) of(v *rules.Version, index int) committee {
+	c := committee{size: v.Layout.Size(index)}
+	for _, id := range v.Layout.Members(index) {
+		if s, heard := h[id]; heard {
+			c.eras = append(c.eras, s.Under(v.Roster))
+		}
+	}
+	return c
+}
+
+// sure says whether doubts can be ignored: what any disk still has is then heard, or an honest disk that is no snapshot.
+func (c committee) sure() bool {
+	undoubted := 0
+	for _, e := range c.eras {
+		if e.Doubt == 0 {
+			undoubted++
+		}
+	}
+	return len(c.eras) == c.size || 3*undoubted > c.size
+}
+
+// vouches returns the earliest epoch that half of the committee state. Those meet every majority.
+func (c committee) vouches(from func(Era) uint64) uint64 {
+	half, sure := c.size-c.size/2, c.sure()
+	if len(c.eras) < half {
+		return Never
+	}
+	epochs := make([]uint64, len(c.eras))
+	for i, e := range c.eras {
+		epochs[i] = from(e)
+		if !sure {
+			epochs[i] = max(epochs[i], e.Doubt)
+		}
+	}
+	slices.Sort(epochs)
+	return epochs[half-1]
+}
+
+func ownOf(e Era) uint64 { return e.Own }
+
+// A scope is the committees of one version that may have saved some reports, and those that must have inherited them.
+type scope struct{ savers, heirs []int }
+
+// covers returns the first epoch from which the hearing has all that was saved under a version or an earlier one.
+// It goes back through the versions only while that is later than needed.
+func (p *Plane) covers(h hearing, version, needed uint64, scopeOf func(*rules.Version) scope) uint64 {
+	best, saved := uint64(Never), uint64(0)
+	for ; best > needed && saved < best; version-- {
+		v := p.rulesOf(version)
+		if v == nil {
+			break
+		}
+		s, inherited := scopeOf(v), uint64(0)
+		for _, index := range s.savers {
+			saved = max(saved, h.of(v, index).vouches(ownOf))
+		}
+		for _, index := range s.heirs {
+			inherited = max(inherited, h.of(v, index).vouches(Era.whole))
+		}
+		if version == 1 {
+			inherited = 0
+		}
+		best = min(best, max(saved, inherited))
+	}
+	return best
+}

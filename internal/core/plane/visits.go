@@ -1,0 +1,73 @@
+package plane
+
+// A visit is a link to a former member who is no neighbour, for as long as it takes to be Level with it.
+// The link itself shows who is speaking, so nothing that is handed over need be signed.
+
+import (
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+)
+
+type visits struct {
+	current []visit
+	// coming has the members that are left of this round.
+	coming []roster.ID
+}
+
+type visit struct {
+	id    roster.ID
+	began time.Duration
+}
+
+// HandsOver says whether the members of the version in force, and of the one before, must let each other in.
+func (p *Plane) HandsOver() bool {
+	v := p.seat.Rules
+	return v.Previous != nil && v.Reach() >= leastVisitedReach && max(v.Roster.Len(), v.Previous.Len()) <= mostVisited
+}
+
+// inherits says whether this peer can be Level with all former members.
+func (p *Plane) inherits() bool {
+	return p.seated() && p.seat.Rules.Previous != nil && (p.HandsOver() || p.seat.Rules.Layout.Meshed())
+}
+
+// inheritsFrom says whether this peer lacks something that another may have from an earlier version.
+func (p *Plane) inheritsFrom(id roster.ID) bool {
+	if !p.inherits() || p.era().Past <= p.floor() {
+		return false
+	}
+	_, heard := p.levels[id]
+	_, was := p.seat.Rules.Previous.Key(id)
+	return was && !heard && id != p.seat.Self
+}
+
+// Visits returns the peers to link to, besides the neighbours. Output.Relink says when they change.
+func (p *Plane) Visits() (ids []roster.ID) {
+	for _, v := range p.visits.current {
+		ids = append(ids, v.id)
+	}
+	return ids
+}
+
+func (p *Plane) planVisits() {
+	vs := &p.visits
+	before := p.Visits()
+	vs.current = slices.DeleteFunc(vs.current, func(v visit) bool {
+		last := v.began
+		if l := p.links[v.id]; l != nil && l.follower != nil {
+			last = max(last, l.follower.heardAt)
+		}
+		return !p.inheritsFrom(v.id) || p.now.Mono > last+p.now.Stretch(visitPatience)
+	})
+	if len(vs.coming) == 0 && len(vs.current) == 0 && p.HandsOver() && p.era().Past > p.floor() {
+		vs.coming = slices.Clone(p.seat.Rules.Previous.IDs())
+		p.Random.Shuffle(len(vs.coming), func(i, j int) { vs.coming[i], vs.coming[j] = vs.coming[j], vs.coming[i] })
+	}
+	for ; len(vs.coming) > 0 && len(vs.current) < maxVisits; vs.coming = vs.coming[1:] {
+		if id := vs.coming[0]; p.inheritsFrom(id) && !p.seat.Router.IsNeighbour(id) {
+			vs.current = append(vs.current, visit{id, p.now.Mono})
+		}
+	}
+	p.out.Relink = p.out.Relink || !slices.Equal(before, p.Visits())
+}
