@@ -55,7 +55,7 @@ var goldenFiles = []golden{
 	}},
 
 	// These are in formats.json.
-	{"log 4", peers[0], "data/*.v3.log", rewriteLog}, // It writes the records of 3 as that did.
+	{"log 4", peers[0], "data/*.v[34].log", rewriteLog}, // It writes the records of 3 as that did.
 	{"keys 1", peers[0], "keys/*.key", func(n *network, dir, path string) error {
 		keys, err := home.ReadKeys(dir)
 		n.must(errors.Join(err, os.Remove(path)))
@@ -86,7 +86,12 @@ var goldenFiles = []golden{
 		Votes   council.Votes   `json:"votes"`
 		Witness json.RawMessage `json:"witness"`
 	}]},
-	{"motions 1", authorities[0], "motions/*.json", rewriteJSON[change.Change]},
+	{"motions 1", authorities[0], "motions/*.json", rewriteJSON[struct {
+		change.Change
+		Version uint64    `json:"version,omitempty"`
+		Given   time.Time `json:"given,omitzero"`
+		Copy    string    `json:"copy,omitempty"`
+	}]},
 	{"records 1", authorities[0], "records/*.json", rewriteJSON[change.Record]},
 	{"attendance 1", authorities[0], "attendance.json", rewriteJSON[registry.Attendance]},
 

@@ -27,11 +27,12 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// unpack returns a copy of the golden network, with nothing running.
-func unpack(t *testing.T, release string) (n *network, said answers) {
+// unpack returns a copy of a golden network, with nothing running.
+func unpack(t *testing.T, name string) (n *network, said answers) {
 	n = newNetwork(t)
 	n.useTodaysProgram()
-	archive, err := zip.OpenReader(filepath.Join("testdata", release+".zip"))
+	t.Setenv(disk.MemoDirVariable, n.root)
+	archive, err := zip.OpenReader(filepath.Join("testdata", name+".zip"))
 	n.must(err)
 	defer archive.Close()
 	n.must(os.CopyFS(n.root, archive))
@@ -48,12 +49,22 @@ func unpack(t *testing.T, release string) (n *network, said answers) {
 	return n, said
 }
 
-// passForOriginal has a folder's mark, if it has one, name the file that it now is. An upgrade copies no folder.
+// passForOriginal has a folder's mark, if it has one, name the file that it now is, and puts its memo back.
+// An upgrade copies no folder, and reboots no machine.
 func (n *network) passForOriginal(m machine) {
 	path := filepath.Join(n.dir(m), mark.FileName)
-	if info, err := os.Stat(path); err == nil {
-		now := fmt.Appendf(nil, `"inode":%d,"changed_by":%q`, info.Sys().(*syscall.Stat_t).Ino, time.Now().Add(patience).Format(time.RFC3339))
-		n.must(os.WriteFile(path, regexp.MustCompile(`"inode":\d+,"changed_by":"[^"]+"`).ReplaceAll(bytes.TrimSpace(n.read(path)), now), disk.Secret))
+	info, err := os.Stat(path)
+	if err != nil {
+		return
+	}
+	now := fmt.Appendf(nil, `"inode":%d,"changed_by":%q`, info.Sys().(*syscall.Stat_t).Ino, time.Now().Add(patience).Format(time.RFC3339))
+	text := regexp.MustCompile(`"inode":\d+,"changed_by":"[^"]+"`).ReplaceAll(bytes.TrimSpace(n.read(path)), now)
+	n.must(os.WriteFile(path, text, disk.Secret))
+	var names struct{ Memo string }
+	n.must(json.Unmarshal(text, &names))
+	if names.Memo != "" {
+		memo := filepath.Join(disk.MemoDir(), fmt.Sprintf("tallyfold-node-%s-%d", names.Memo, os.Geteuid()))
+		n.must(os.WriteFile(memo, fmt.Appendf(nil, "%-512s", text), disk.Public))
 	}
 }
 

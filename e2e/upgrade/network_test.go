@@ -38,7 +38,7 @@ const (
 )
 
 // releases are the commits whose folders must open, each with what its init needs for one gateway to be trusted.
-var releases = map[string][]string{unmarked: nil, "32c8f12": {"--trust", "one-source"}}
+var releases = map[string][]string{unmarked: nil, "32c8f12": {"--trust", "one-source"}, "546f15f5": {"--trust", "one-source"}}
 
 func eachRelease(t *testing.T, test func(t *testing.T, release string)) {
 	for _, release := range slices.Sorted(maps.Keys(releases)) {
@@ -81,6 +81,7 @@ type network struct {
 	program string // what new commands run
 	link    string
 	stops   map[machine]func()
+	running map[machine]*os.Process
 	offset  time.Duration // of the nodes' clocks
 	gateway evidence.Source
 	signing *sig.Network
@@ -88,7 +89,7 @@ type network struct {
 
 // newNetwork waits until no other process on this machine is using the addresses.
 func newNetwork(t *testing.T) *network {
-	n := &network{T: t, root: t.TempDir(), stops: map[machine]func(){}}
+	n := &network{T: t, root: t.TempDir(), stops: map[machine]func(){}, running: map[machine]*os.Process{}}
 	clustertest.ShowLogsOnFailure(t, n.root)
 	n.within(10*patience, func() error {
 		lease, err := net.Listen("tcp", machine{host: 254}.address())
@@ -172,6 +173,7 @@ func (n *network) start(m machine, args ...string) {
 	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), "TALLYFOLD_MEMO_DIR="+n.root)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	n.must(cmd.Start())
+	n.running[m] = cmd.Process
 	n.onStop(m, func() {
 		_ = cmd.Process.Kill() // If it has ended, that shows below.
 		if err := cmd.Wait(); cmd.ProcessState.Exited() {
@@ -191,12 +193,12 @@ func (n *network) stop(all ...machine) {
 	}
 }
 
-// found starts the authorities, the founders and the follower, with the commands of a release.
-func (n *network) found(release string, epoch time.Duration) {
+// found starts the authorities, the founders and the follower, with the commands of a release, and further options for its init.
+func (n *network) found(release string, epoch time.Duration, options ...string) {
 	n.build(release)
 	public := filepath.Join(n.TempDir(), "network")
 	n.on(source, "keygen", "--role", "source")
-	args := append([]string{"init", "--out", public, "--epoch", epoch.String(), "--schemes", "stamp,claim", n.card(source)}, releases[release]...)
+	args := slices.Concat([]string{"init", "--out", public, "--epoch", epoch.String(), "--schemes", "stamp,claim", n.card(source)}, releases[release], options)
 	for _, m := range authorities {
 		n.on(m, "keygen", "--role", "authority", "--address", m.address(), "--listen", m.address())
 		n.closeGaps(m)

@@ -1,9 +1,13 @@
 package upgrade
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -56,7 +60,7 @@ func aRunningNetworkIsUpgradedNodeByNode(t *testing.T, release string) {
 		})
 	}
 
-	released := n.program
+	released, sameFormats := n.program, n.hasTodaysFormats(founders[0])
 	n.useTodaysProgram()
 	for i, m := range serving {
 		time.Sleep(upgradeEvery)
@@ -88,6 +92,9 @@ func aRunningNetworkIsUpgradedNodeByNode(t *testing.T, release string) {
 	vote(authorities[2])
 	n.must(same("the size that was voted for", n.awaitVersion(next, serving...).Sizes.PlannedMail, 99))
 
+	if sameFormats {
+		return
+	}
 	// The release would skip the records that it does not know, and the first one all that a crash leaves in the ring.
 	n.stop(serving...)
 	n.stop(authorities...)
@@ -98,6 +105,12 @@ func aRunningNetworkIsUpgradedNodeByNode(t *testing.T, release string) {
 	if release != unmarked {
 		n.expectRefusal(authorities[0], "a newer tallyfold", "authority", "run")
 	}
+}
+
+func (n *network) hasTodaysFormats(m machine) bool {
+	var marks map[string]int
+	text, err := os.ReadFile(filepath.Join(n.dir(m), "formats.json"))
+	return err == nil && json.Unmarshal(text, &marks) == nil && maps.Equal(marks, home.Formats())
 }
 
 // queue tries to deliver a message until the peer has accepted it, as a mail server would.

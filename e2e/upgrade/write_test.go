@@ -71,7 +71,7 @@ func TestWriteGoldenFolders(t *testing.T) {
 	}
 	n.stop(peers[0])
 	said.Killed = time.Now()
-	n.pack(said)
+	n.pack(*write, said)
 }
 
 func (n *network) apply(m, inviter machine) {
@@ -131,10 +131,10 @@ func (n *network) useTheNetwork(said *answers) {
 	}
 }
 
-func (n *network) pack(said answers) {
+func (n *network) pack(name string, said answers) {
 	text, err := json.Marshal(said)
 	n.must(errors.Join(err, os.WriteFile(filepath.Join(n.root, answersFile), text, 0o644)))
-	for _, pattern := range []string{"*.log", "tallyfold-authority-*"} {
+	for _, pattern := range []string{"*.log", "tallyfold-authority-*", "tallyfold-node-*"} {
 		leftovers, _ := filepath.Glob(filepath.Join(n.root, pattern)) // The patterns are well formed.
 		for _, path := range leftovers {
 			n.must(os.Remove(path))
@@ -143,5 +143,5 @@ func (n *network) pack(said answers) {
 	var packed bytes.Buffer
 	archive := zip.NewWriter(&packed)
 	n.must(errors.Join(archive.AddFS(os.DirFS(n.root)), archive.Close()))
-	n.must(os.WriteFile(filepath.Join("testdata", *write+".zip"), packed.Bytes(), 0o644))
+	n.must(os.WriteFile(filepath.Join("testdata", name+".zip"), packed.Bytes(), 0o644))
 }
