@@ -234,7 +234,11 @@ func (p *Peer) hurryMail() {
 }
 
 // resendMail is for the end of a cut.
-func (t *term) resendMail() { t.reporter.Resend() }
+func (p *Peer) resendMail() {
+	for r := range p.reporters {
+		r.Resend()
+	}
+}
 
 func (t *term) followMate(id roster.ID) { t.member.Batches.Follow(id) }
 

@@ -10,6 +10,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/reporter"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -91,3 +92,15 @@ func signatures(n int) params.Work { return params.Work(n) * params.SignatureWor
 
 // batches returns the set that mates gossip about.
 func (t *term) batches() *gossip.Set { return t.member.Batches }
+
+func (t *term) awaitsSuccessor(proof rules.Proof) bool {
+	return t.rules.AwaitsSuccessor(proof.Reports...)
+}
+
+func queuedAs(m wire.Message) wire.Kind { return params.QueuedAs(m) }
+
+// Only streams need these.
+
+func (p *Peer) takesAtOnce(incoming) bool           { return false }
+func (p *Peer) countingLinkUp(roster.ID)            {}
+func (p *Peer) addCountingLinks(map[roster.ID]bool) {}

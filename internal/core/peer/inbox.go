@@ -67,6 +67,7 @@ func (p *Peer) Receive(now clock.Time, from roster.ID, frame []byte) (refused er
 		case m.Kind == wire.Heartbeat && !m.Routed:
 			refused = cmp.Or(p.hear(from, m.Message), refused)
 		case p.banned(in), !p.admits(&in), isShort && m.Routed && !short.Takes(in.from.Seat):
+		case p.takesAtOnce(in):
 		default:
 			in.Body = p.copyOf(&in.Message)
 			p.enqueue(in)
@@ -132,7 +133,7 @@ func (p *Peer) admits(in *incoming) bool {
 
 // enqueue puts a message that has been admitted in the inbox.
 func (p *Peer) enqueue(in incoming) {
-	class := params.QueuedAs(in.Message)
+	class := queuedAs(in.Message)
 	switch {
 	case params.ClassOf(class).Name == params.Gossip: // It must keep its order.
 	case in.Loud:

@@ -98,8 +98,11 @@ func (p *Peer) reaches(t *term) bool {
 	return len(p.vias(t)) >= min(t.rules.Layout.Majority(0), t.rules.Roster.Len()/3+1)
 }
 
-// Tally is what an item's committees said of it.
-type Tally = inquiry.Tally
+// Tally is what an item's committees said of it, and SignedTally what one member did.
+type (
+	Tally       = inquiry.Tally
+	SignedTally = inquiry.SignedTally
+)
 
 // AskTally starts a question that a later Effects.Tallies answers.
 func (p *Peer) AskTally(now clock.Time, item evidence.Item, epoch uint64) (question uint64, err error) {

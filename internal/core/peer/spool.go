@@ -12,7 +12,9 @@ import (
 )
 
 // holds says whether the peer has made a report of an item, dated in an epoch.
-func (t *term) holds(item evidence.Item, epoch uint64) bool { return t.reporter.Has(item, epoch) }
+func (p *Peer) holds(t *term, item evidence.Item, epoch uint64) bool {
+	return t.reporter.Has(item, epoch)
+}
 
 // spoolExpired logs a true stamp that no longer counts in the present epoch.
 func (p *Peer) spoolExpired(stamp evidence.Report, dated uint64) error {
@@ -72,4 +74,8 @@ func (p *Peer) spoolClaim(item evidence.Item, date time.Time) bool {
 		}
 	}
 	return true
+}
+
+func (p *Peer) newClaim(t *term, item evidence.Item, date time.Time) []byte {
+	return t.rules.NewClaim(t.seat.Key, item, p.self, date)
 }

@@ -28,6 +28,8 @@ import (
 
 // Prover is the role under one roster version.
 type Prover struct {
+	// InForce says that its version is. Otherwise it only answers requests: the next prover finds its items by a sweep.
+	InForce bool
 	// Silent has a bit for each jury whose proofs go to the stand-by too.
 	Silent uint64
 	// Unsound says that the peer may have lost entries that have not expired.
@@ -201,7 +203,7 @@ func (p *Prover) Resend(now role.Moment) {
 func (p *Prover) Tick(now role.Moment, juries func(epoch uint64) []*rules.Jury) (out []wire.Message) {
 	p.tickedAt = now.Mono
 	p.endWaits(now)
-	if !now.Connected {
+	if !now.Connected || !p.InForce {
 		return nil
 	}
 	for rows := 4 * now.Budget(params.TickReports); rows > 0; {

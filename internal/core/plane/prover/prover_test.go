@@ -56,6 +56,7 @@ func (c *court) restart() {
 		c.verified += len(reports)
 		return c.Truths(reports)
 	}, c.list)
+	c.prover.InForce = true
 }
 
 func (c *court) keep(reports ...evidence.Report) {

@@ -1,0 +1,278 @@
+//go:build streams
+
+package peer
+
+// This file is what the rest of the peer knows of the counting plane: its state, and what it does at each turn of events.
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/plane"
+	"tallyfold.org/tallyfold/internal/core/plane/prover"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/core/shelf"
+	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// counting is the plane's state. It counts under one version at a time.
+type counting struct {
+	shelves *shelf.Store
+	plane   *plane.Plane
+	// counted is the term whose seat the plane has, and countedSeat that seat: a key can come after its version.
+	counted     *term
+	countedSeat role.Seat
+	answered    []Tally
+	resigning   resigning
+	strain      strain
+	// refusedUntil is a little after the last refusal of mail.
+	refusedUntil time.Duration
+}
+
+// counters are a term's roles in the plane. They are unset if the peer is not on its roster.
+type counters struct {
+	prover *prover.Prover
+}
+
+// openCounting comes before the log is replayed.
+func (p *Peer) openCounting() { p.strain.intake = flow.Intake{} }
+
+// replayCounting takes a record that is none of the list's.
+func (p *Peer) replayCounting(m wire.Message, _ store.Ref) {
+	switch {
+	case m.Kind == wire.Observation && m.Version == 0:
+		p.replayUndated(m)
+	case m.Kind == signerNote:
+		p.resigning.signer = string(m.Body)
+	}
+}
+
+// startCounting comes after that.
+func (p *Peer) startCounting() (err error) {
+	if p.shelves, err = shelf.Open(p.disk); err != nil {
+		return fmt.Errorf("opening the shelves: %w", err)
+	}
+	p.plane = plane.New(plane.Config{
+		Disk: p.disk, Shelves: p.shelves, Links: p.links, Random: p.random,
+		Start: p.start(), Budget: p.cfg.ShelfBytes, Rules: p.rulesOf,
+	})
+	for t := range p.seatedTerms {
+		p.seatCounters(t)
+	}
+	p.adopt()
+	return nil
+}
+
+func (p *Peer) start() plane.Start {
+	switch {
+	case p.cfg.Restored || p.cfg.Wiped || p.disk.Damaged:
+		return plane.Lost
+	case p.cfg.FirstStart:
+		return plane.FirstRun
+	case p.cfg.Rebooted:
+		return plane.Rebooted
+	}
+	return plane.Intact
+}
+
+// rulesOf returns those of a version, whether or not its term is open, or nil if it is not kept.
+func (p *Peer) rulesOf(version uint64) *rules.Version {
+	if t := p.term(version); t != nil {
+		return t.rules
+	}
+	if r := p.rosters.Version(version); r != nil {
+		return p.layOut(r)
+	}
+	return nil
+}
+
+func (p *Peer) seatCounters(t *term) {
+	if p.plane == nil { // A start opens terms before the shelves.
+		return
+	}
+	truths := func(reports []evidence.Report) []bool {
+		if t != p.counted {
+			return t.rules.Truths(reports)
+		}
+		truths, _ := p.plane.Truths(reports)
+		return truths
+	}
+	t.prover = prover.New(t.seat, p.shelves, truths, p.feed.List)
+}
+
+// adopt has the plane count under the version in force. It never goes back, though a clock may.
+func (p *Peer) adopt() {
+	t := cmp.Or(p.open(max(p.inForce().version(), p.plane.Version())), p.inForce())
+	if t == p.counted && t.seat == p.countedSeat {
+		return
+	}
+	p.counted, p.countedSeat = t, t.seat
+	seat := t.seat
+	seat.Rules, seat.Self = t.rules, p.self
+	p.plane.Adopt(p.now, seat)
+	p.beginResigning()
+}
+
+// advanceCounting adds to the moment what only the plane knows.
+func (p *Peer) advanceCounting() { p.now.RoundTrip = max(p.now.RoundTrip, p.strain.mates.RoundTrip) }
+
+// tendMail sees to the peer's own mail that waits.
+func (p *Peer) tendMail() {
+	p.adopt()
+	p.dateClaims()
+	p.resign()
+}
+
+// tickCounting is the turn of every role, in the order of a fingerprint's way.
+func (p *Peer) tickCounting() {
+	out, t := p.plane.Tick(p.now), p.counted
+	out.Messages = slices.DeleteFunc(out.Messages, p.sendInOrder)
+	if !t.seated() {
+		out.Grown = nil
+	}
+	p.perform(t, out.Output)
+	p.answered = append(p.answered, out.Tallies...)
+	for t := range p.seatedTerms {
+		t.prover.InForce, t.prover.Unsound = t == p.counted, !p.feed.Verdict.Sound
+		p.tickListing(t)
+	}
+	p.memory.founding = p.memory.founding && !p.current
+}
+
+// sendInOrder says whether a message is one of a stream, which it then sends.
+func (p *Peer) sendInOrder(m wire.Message) bool {
+	if !plane.InOrder(m) {
+		return false
+	}
+	if m.Kind.In(plane.Page, wire.Seal) {
+		p.dozeAt = p.now.Mono + params.DozeAfter
+	}
+	p.links.SendInOrder(m.To, m)
+	return true
+}
+
+// takesAtOnce says whether a message is one of a stream, which it then takes. Credit bounds those, so they need no queue.
+func (p *Peer) takesAtOnce(in incoming) bool {
+	if !plane.InOrder(in.Message) {
+		return false
+	}
+	if _, honest := p.plane.Take(p.now, in.from.Link, in.Message); !honest {
+		p.ban(in.offence())
+	}
+	return true
+}
+
+// queuedAs returns the kind with which a message waits.
+func queuedAs(m wire.Message) wire.Kind {
+	if m.Kind == plane.Ask && !m.Loud {
+		return wire.Reports
+	}
+	return params.QueuedAs(m)
+}
+
+// dispatchCounting takes any message that is about one term.
+func (p *Peer) dispatchCounting(in incoming) (work params.Work, honest bool) {
+	t := p.term(in.Version)
+	switch {
+	case t == nil || !t.seated():
+		return 0, true
+	case in.Routed && in.To == p.self && in.Kind.In(plane.Ask, wire.Receipt, wire.Question, wire.Answer):
+		work, honest = p.plane.Take(p.now, in.from.Link, in.Message)
+		// A liar at any seat of a via's committee can send an answer through it in any member's name. A ban would close that via to them all.
+		return work, honest || in.Kind == wire.Answer && in.Detoured
+	}
+	return p.dispatchSeated(t, in)
+}
+
+// isOverdue says that an Ask has waited so long that it will be sent again.
+func (p *Peer) isOverdue(in incoming) bool {
+	return in.Kind == plane.Ask && p.now.Mono-in.came > params.Lag
+}
+
+// tallies returns those that have been answered.
+func (p *Peer) tallies() (answered []Tally) {
+	answered, p.answered = p.answered, nil
+	return answered
+}
+
+func (p *Peer) countingLinkUp(id roster.ID) { p.plane.LinkUp(id) }
+
+func (p *Peer) countingLinkDown(id roster.ID) { p.plane.LinkDown(id) }
+
+// addCountingLinks adds the peers that a hand-over links to, each with whether to dial it.
+func (p *Peer) addCountingLinks(dial map[roster.ID]bool) {
+	if v := p.counted.rules; p.plane.HandsOver() {
+		for _, id := range slices.Concat(v.Previous.IDs(), v.Roster.IDs()) {
+			if _, known := dial[id]; !known {
+				dial[id] = false
+			}
+		}
+	}
+	for _, id := range p.plane.Visits() {
+		dial[id] = true
+	}
+}
+
+func (p *Peer) expireCounting(oldest uint64) { p.plane.Expire(oldest + keptEpochs) }
+
+// dropFiles drops the expired epochs' files, but for those with the only copy of a claim.
+func (p *Peer) dropFiles() {
+	first := p.calendar.oldest
+	for epoch := range p.undated.files {
+		first = min(first, epoch)
+	}
+	if first > p.calendar.firstFile {
+		p.calendar.firstFile = first
+		p.disk.Drop(first)
+	}
+}
+
+// hurryMail is for the end of a short stall, and resendMail for that of a cut.
+func (p *Peer) hurryMail() {}
+
+func (p *Peer) resendMail() { p.plane.Resume() }
+
+// doubtDisk is for a start that may not have been the first after all.
+func (p *Peer) doubtDisk() {}
+
+func (p *Peer) describeMail(s *Status) {
+	counted := p.plane.Status()
+	late, _ := p.plane.Late(params.LongestWait(p.cfg.Genesis.Epoch))
+	s.PendingReports, s.HeldBack = counted.Unsaved+len(p.undated.has), late+p.undated.closed.Len()
+	s.Refusing = p.stuffed() || p.now.Mono < p.refusedUntil
+	s.Counters["reports_saved"] = counted.Saved
+	s.LogDamaged = s.LogDamaged || p.shelves.Damaged()
+	s.Queues = append(s.Queues, flow.Queue{Name: "shelves", Bytes: int(p.shelves.Bytes())})
+}
+
+func (p *Peer) describeCounters(s *Status, t *term) {
+	counted := p.plane.Status()
+	s.TalliedReports, s.CatchingUp, s.LostUntil = p.shelves.Kept(), !counted.CaughtUp, counted.LostUntil
+	s.Queues = append(s.Queues, t.prover.Queues()...)
+}
+
+// Streams need none of these. They go with the plane that does.
+
+func (p *Peer) countingSynced()        {}
+func (p *Peer) reviewCounting()        {}
+func (p *Peer) catchUpAnew()           {}
+func (p *Peer) tickDebts()             {}
+func (p *Peer) endCounting(*term)      {}
+func (p *Peer) missedFrom(roster.ID)   {}
+func (p *Peer) isClosing(t *term) bool { return t == p.counted }
+func (p *Peer) firstUnproved() uint64  { return math.MaxUint64 }
+
+func (t *term) followMate(roster.ID)               {}
+func (t *term) batches() *gossip.Set               { return nil }
+func (t *term) knows(uint64, evidence.Report) bool { return false }
+func (t *term) awaitsSuccessor(rules.Proof) bool   { return false }

@@ -1,0 +1,96 @@
+//go:build streams
+
+package peer
+
+// A key that has left the roster may be anyone's, so its claims soon list nothing. A peer with a new key or id therefore signs its claims anew, with their own dates.
+
+import (
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/plane"
+	"tallyfold.org/tallyfold/internal/core/shelf"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// signerNote is the kind of the record which says that all the peer's claims are under one id and key. It only saves a walk through the shelves.
+const signerNote = wire.Signature
+
+type resigning struct {
+	// signer is the body of the last such note, and notedIn its epoch.
+	signer  string
+	notedIn uint64
+	// left has the shelves that are yet to be walked, ascending, and at how far the walk is in the last.
+	left []uint64
+	at   shelf.Offset
+	// signedBy covers the claims that have been signed anew.
+	signedBy Mark
+}
+
+func (p *Peer) signer() string {
+	key := p.counted.seat.Key.Public()
+	return string(wire.AppendPeer(key[:], p.self))
+}
+
+func (p *Peer) beginResigning() {
+	if r := &p.resigning; p.counted.seated() && r.signer != p.signer() {
+		r.left, r.at = slices.Clone(p.shelves.Epochs()), 0
+	}
+}
+
+// resign walks on, from the newest shelf back.
+func (p *Peer) resign() {
+	r := &p.resigning
+	if !p.counted.seated() {
+		return
+	}
+	for room := p.now.Budget(params.TickReports); len(r.left) > 0; r.left, r.at = r.left[:len(r.left)-1], 0 {
+		for record := range p.shelves.Scan(r.left[len(r.left)-1], r.at) {
+			if room--; record.Note == nil && plane.IsOwn(record.Entry) && p.isOutdated(record.Entry.Report) {
+				const signing = 8
+				if room -= signing; !p.signAnew(record.Entry.Report) {
+					return
+				}
+			}
+			if r.at = record.Next; room <= 0 {
+				return
+			}
+		}
+	}
+	if r.notedIn != p.now.Epoch && p.disk.Safe(r.signedBy) {
+		r.signer, r.notedIn = p.signer(), p.now.Epoch
+		p.disk.Jot(wire.Message{Kind: signerNote, Period: p.counted.rules.Period(p.now.Epoch), Body: []byte(r.signer)})
+	}
+}
+
+// isOutdated says whether a report is a claim that the peer did not sign with its present id and key.
+func (p *Peer) isOutdated(r evidence.Report) bool {
+	v, present := p.counted.rules, p.counted.seat.Key.Public()
+	if r.Item.Scheme() != evidence.Claim || v.CheckAccepted(r) != nil {
+		return false
+	}
+	named, _ := v.SignerOf(r)
+	return r.Holder != p.self || named != present || !p.isSignedBy(r, present)
+}
+
+func (p *Peer) isSignedBy(r evidence.Report, key sig.PublicKey) bool {
+	return p.cfg.Network.VerifyAll([]sig.Claim{r.SignedBy(key)})
+}
+
+// signAnew returns false if it must be tried again.
+func (p *Peer) signAnew(old evidence.Report) bool {
+	t := p.counted
+	madeIt := func(key *sig.PrivateKey) bool { return p.isSignedBy(old, key.Public()) }
+	if old.Holder != p.self && !slices.ContainsFunc(p.cfg.Keys, madeIt) { // The log may have been copied from another peer.
+		return true
+	}
+	claim := evidence.Report{Item: old.Item, Holder: p.self, Evidence: t.rules.NewClaim(t.seat.Key, old.Item, p.self, old.Date())}
+	if p.plane.Holds(claim.Item, t.rules.EpochOf(claim), claim.Equal) {
+		return true
+	}
+	kept := p.keep(claim)
+	p.resigning.signedBy = p.disk.Appended()
+	return kept
+}

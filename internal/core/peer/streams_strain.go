@@ -1,0 +1,105 @@
+//go:build streams
+
+package peer
+
+// This file sets the tempo by how long work waits, and keeps peers from answering while counting is behind promise 1's deadline.
+
+import (
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/route"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+type strain struct {
+	// The links to mates carry most, and so are the first to fill.
+	all, mates route.Load
+	// intake counts from setAt.
+	intake flow.Intake
+	setAt  time.Duration
+}
+
+// noteServed is told of each message that has its turn. Honest neighbours verify proofs, so liars cannot have them bring any number.
+func (p *Peer) noteServed(in incoming) {
+	if in.Kind.In(wire.Proof, wire.Recount) && !in.Loud {
+		p.strain.intake.Served(in.from.Link, p.now.Mono-in.came)
+	}
+}
+
+func (p *Peer) linesAreFull() bool { return p.strain.all.Full }
+
+// keepPace is called in each tick.
+func (p *Peer) keepPace() {
+	s := &p.strain
+	if p.now.Mono < s.setAt+params.PaceEvery {
+		return
+	}
+	s.all = p.links.Load(p.now.Mono, p.neighbours())
+	if t := p.ownTerm(); t.seated() {
+		s.mates = p.links.Load(p.now.Mono, t.seat.Router.Mates)
+	}
+	p.links.Tempo = p.metronome.Set(s.all.Tempo, p.isStrained(), !p.now.Connected)
+	s.setAt = p.now.Mono
+	clear(s.intake)
+}
+
+// isStrained says whether work waits for too long anywhere in the peer.
+func (p *Peer) isStrained() bool {
+	s := &p.strain
+	for _, j := range p.ownTerm().jurors {
+		if waited, listings := j.Backlog(p.now); listings > rules.MaxEntries && waited > params.LateListing { // Lying proposers can make a few late.
+			return true
+		}
+	}
+	linesLag := max(s.all.Strain, s.mates.Strain) > 1
+	queuesLag := s.intake.Wait(len(p.neighbours())+1) > params.LateMessage
+	return linesLag || queuesLag || p.disk.Syncing(p.now.Mono) > params.LateSync || p.metronome.Late > params.LateTick
+}
+
+// Each juror goes only by what it sees itself, and then votes for no pulse. Liars are too few to stop pulses, whatever they claim.
+type backlog struct {
+	// behind has the peer's jurors vote for no pulse.
+	behind bool
+	// cutAt is when the peer was last cut off, and lastNews the time of the newest update that it had when that began.
+	cutAt    time.Duration
+	lastNews time.Time
+	cutOff   bool
+	// fromOutage says that it has had late mail ever since, and knows of no jury that worked without it. Liars can make any other mail late, by mailing it junk.
+	fromOutage bool
+}
+
+// notePulse takes the time of one. If that was well into the peer's cut, the rest have been answering without its mail, and its return is no reason to stop.
+func (p *Peer) notePulse(made time.Time) {
+	if made.Sub(p.lastNews) > params.Fresh && made.Before(started(p.now.Time).Add(p.cutAt)) {
+		p.fromOutage = false
+	}
+}
+
+// weighBacklog works out whether mail waits so long at the peer, to be saved or to be listed, that it misses the deadline.
+// A juror that sees an item miss it is stale at once, and does not wait for the last pulse to lapse.
+func (p *Peer) weighBacklog() {
+	t, epoch := p.counted, p.cfg.Genesis.Epoch
+	if !p.now.Connected && !p.cutOff {
+		p.lastNews, p.fromOutage = p.feed.Newest, true
+	}
+	if p.cutOff = !p.now.Connected; p.cutOff {
+		p.cutAt = p.now.Mono
+	}
+	late, _ := p.plane.Late(params.Overdue(epoch))
+	p.fromOutage = p.fromOutage && (p.now.Mono < p.cutAt+params.Fresh || late > 0)
+	p.behind, p.feed.Standing.Behind = p.fromOutage && late > params.Overlap, false
+	j := t.juror(p.now.Epoch)
+	if j == nil || !p.now.Connected || !p.now.Pressed {
+		return
+	}
+	// Liars can make their items look ordinary to members, and loud to the jury.
+	if waited, payers := t.prover.Behind(p.now); payers != nil && j.Ordinary(p.now, payers) {
+		const nextLook = params.Heartbeat * 3 / 2 // on a full machine
+		p.behind = p.behind || waited >= params.Overdue(epoch)
+		// The others may have listed it while the peer was cut off.
+		p.feed.Standing.Behind = min(waited, p.now.Mono-p.cutAt) >= params.Deadline(epoch)-nextLook && !j.StandsBy()
+	}
+}
