@@ -48,9 +48,9 @@ func (p *Peer) resign() {
 	}
 	for room := p.now.Budget(params.TickReports); len(r.left) > 0; r.left, r.at = r.left[:len(r.left)-1], 0 {
 		for record := range p.shelves.Scan(r.left[len(r.left)-1], r.at) {
-			if room--; record.Note == nil && plane.IsOwn(record.Entry) && p.isOutdated(record.Entry.Report) {
-				const signing = 8
-				if room -= signing; !p.signAnew(record.Entry.Report) {
+			const signing = 8
+			if room--; record.Note == nil && plane.IsOwn(record.Entry) {
+				if room -= signing; p.isOutdated(record.Entry.Report) && !p.signAnew(record.Entry.Report) {
 					return
 				}
 			}

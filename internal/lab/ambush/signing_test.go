@@ -22,7 +22,7 @@ import (
 func (w *world) wantNoLowCount(asker roster.ID, liars []roster.ID, members ...roster.ID) {
 	w.Helper()
 	got := w.answer(asker)
-	signedLow := slices.ContainsFunc(got.Tallies, func(s inquiry.SignedTally) bool { return s.Count == 0 && slices.Contains(members, s.Member) })
+	signedLow := slices.ContainsFunc(got.Tallies, func(s peer.SignedTally) bool { return s.Count == 0 && slices.Contains(members, s.Member) })
 	if !w.stale(asker) && (signedLow || got.Majority && got.Count == 0) {
 		w.Errorf("one report is saved. Honest members signed %v; the count is %d (by a majority: %v); the holders are %v; the asker is not stale",
 			townCounts(got, liars), got.Count, got.Majority, townHolders(got))
@@ -333,7 +333,7 @@ func TestAMemberThatIsBackFetchesBeforeItSigns(t *testing.T) {
 			for _, deliver := range held {
 				deliver()
 			}
-			if got := w.answer(outside[1]); !slices.ContainsFunc(got.Tallies, func(s inquiry.SignedTally) bool { return s.Member == member && s.Count == 1 }) {
+			if got := w.answer(outside[1]); !slices.ContainsFunc(got.Tallies, func(s peer.SignedTally) bool { return s.Member == member && s.Count == 1 }) {
 				t.Errorf("one report is saved, and the %d members signed %v", len(home), townCounts(got, nil))
 			}
 		})
@@ -358,7 +358,7 @@ func TestLiarsWhoHoldUpAFetchGetNoLowCount(t *testing.T) {
 			}
 			announcements.Release()
 			got := w.tally(outside[1], item, 1)
-			signed := slices.ContainsFunc(got.Tallies, func(s inquiry.SignedTally) bool { return s.Member == member })
+			signed := slices.ContainsFunc(got.Tallies, func(s peer.SignedTally) bool { return s.Member == member })
 			if counts := townCounts(got, nil); signed != served || slices.Contains(counts, 0) {
 				t.Errorf("one report is saved, and the %d members signed %v", len(home), counts)
 			}

@@ -13,7 +13,6 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/flow"
-	"tallyfold.org/tallyfold/internal/core/inquiry"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/mail/allow"
@@ -109,7 +108,7 @@ func (f *fake) Tally(_ context.Context, item evidence.Item, epoch uint64) (peer.
 	}
 	return peer.Tally{
 		Epoch: epoch, Committee: []roster.ID{1}, Count: 1, Majority: item == stamped(0xaa),
-		RosterVersion: 2, Tallies: []inquiry.SignedTally{{Member: 1, Count: 1, Signature: []byte{0xf0}}},
+		RosterVersion: 2, Tallies: []peer.SignedTally{{Member: 1, Count: 1, Signature: []byte{0xf0}}},
 		Reports: []evidence.Report{{Holder: 3, Evidence: []byte("ok")}},
 	}, nil
 }
