@@ -85,6 +85,7 @@ func changeLargeRoster(t *testing.T, budget int) {
 // foundLarge gives only peer 0 an address. All share its vote key, since those are slow to make.
 func foundLarge(start time.Time, address string) *rulestest.Network {
 	random, params := rand.NewChaCha8([32]byte{}), genesis.Defaults()
+	params.TrustOnly(genesis.Anyone)
 	params.Start, params.Schemes = start.Truncate(time.Second), []string{"stamp"}
 	w := rulestest.Must(founding.New(random, params, roster.DefaultSizes(12, 0, 0), 12, nil))
 	w.Keys = make([]*sig.PrivateKey, largePeers)

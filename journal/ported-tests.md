@@ -181,6 +181,8 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | the finders' scripts for H11 and H16 | no low count after lost disks | They ended undecided unless a tally was current. It may now stay stale for 90 s. H11's must then be right once the fifth is back; in H16, another item's must be | read: yes for wrong answers, and the controls still need a current tally. H16's now passes though the report is in no tally, which is open |
 | those for B5, B6, B8, O2, O15 and O16 | as in their bugs' files | Their set-ups follow today's rules | read: yes, and B5's is stricter. O16's has the operator's word, as `loseHalf` has |
 | that for U9 | a third cannot make an item popular after an upgrade | It first waits for a version | read: **weaker.** The original still fails, in the epochs before that version |
+| `service.TestAThirdMakeNothingPopularJustAfterTheUpgrade` (U9), `service.TestANetworkThatNeverNamedItsTrustGetsTheSafeOne` | the same, from the upgrade on | Both needed the authorities' own vote, which is gone. The first is now in `node`, unmarked: in each epoch the node refuses to start, or the bar is over a third. The second became `TestANetworkThatNeverNamedItsTrustCanNameAny`. In `e2e/upgrade`, 958722a's nodes take the new upgrade step | not yet read |
+| the case "trust in an unknown party" of `change.TestMotionsOnParameters` | such a vote makes no version | A ballot spells it as trust in anyone, which now names the trust. It asks `CheckMotion` instead | not yet read |
 
 ## The mail tests have the trust of `init`
 

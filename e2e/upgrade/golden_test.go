@@ -45,6 +45,7 @@ func unpack(t *testing.T, name string) (n *network, said answers) {
 	for _, m := range peers {
 		n.passForOriginal(m)
 	}
+	n.acceptUnnamedTrust(nodes...)
 	n.openGateway()
 	return n, said
 }

@@ -65,6 +65,7 @@ func aRunningNetworkIsUpgradedNodeByNode(t *testing.T, release string) {
 	for i, m := range serving {
 		time.Sleep(upgradeEvery)
 		n.stop(m)
+		n.acceptUnnamedTrust(m)
 		n.start(m, "run")
 		if i < len(authorities) {
 			n.stop(authorities[i])
@@ -81,12 +82,16 @@ func aRunningNetworkIsUpgradedNodeByNode(t *testing.T, release string) {
 		}
 	}
 	next := uint64(2)
-	if release == unmarked { // Its networks name no trust, so the upgrade brings a version.
+	if release == unmarked { // Its networks name no trust, so the upgrade needs a version.
+		for _, m := range authorities {
+			n.on(m, "authority", "vote", "trust", "one-source")
+		}
 		safe := n.awaitVersion(next, serving...)
 		n.must(same("any claims are trusted", safe.Policy.Trusts(genesis.AnyClaims), false))
 		g, err := home.ReadGenesis(n.dir(authorities[0]))
 		n.must(err)
 		time.Sleep(time.Until(g.StartOf(safe.FromEpoch)))
+		n.undoAcceptance(serving...)
 		next++
 	}
 	vote(authorities[2])

@@ -66,6 +66,9 @@ func describeAuthority(out io.Writer, status service.Status) {
 	for _, c := range status.SetAside {
 		fmt.Fprintf(out, "Your vote to %v is set aside: it may have been carried or withdrawn since. Give it again, or with --withdraw.\n", c)
 	}
+	if status.NamesNoTrust {
+		fmt.Fprintln(out, "The network has never named its trust, so upgraded nodes do not start. Give `tallyfold authority vote trust none`, or `one-source` if it has only one gateway.")
+	}
 	if status.CutOff {
 		fmt.Fprintln(out, cutOffWarning)
 	}

@@ -109,9 +109,7 @@ func (o initOptions) params(hasSources bool) *genesis.Genesis {
 	default:
 		g.Schemes = []string{"claim"}
 	}
-	if g.TrustOnly(o.trust); o.trust == genesis.Anyone { // Nothing else would tell that choice from none.
-		g.Protocol = change.NamesTrust
-	}
+	g.TrustOnly(o.trust)
 	return g
 }
 

@@ -83,8 +83,8 @@ func (o draftOptions) run(cmd *cobra.Command) error {
 	if err := o.edit(d); err != nil {
 		return err
 	}
-	if safe, needed := change.SafeTrust(g, chain); needed && o.policy.trust == "" {
-		o.policy.trust = safe.Trust.String()
+	if o.policy.trust == "" && !chain.NamesTrust(latest.Version) {
+		return fmt.Errorf("this network has never named its trust, so upgraded nodes do not start; add --trust %v", latest.PolicyUnder(g).LeastTrust())
 	}
 	if err := o.policy.apply(g, d.Draft); err != nil {
 		return err

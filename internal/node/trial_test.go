@@ -67,6 +67,7 @@ func newTrial(t *testing.T, epoch, ago time.Duration) *trial {
 		links[i], tr.apis[i] = freeAddress(t), freeAddress(t)
 	}
 	params := genesis.Defaults()
+	params.TrustOnly(genesis.Anyone)
 	params.Start, params.Epoch = time.Now().Add(-ago).Truncate(time.Second), epoch
 	var err error
 	tr.Network, err = founding.New(rand.Reader, params, roster.DefaultSizes(trialPeers, 0, 0), trialPeers, func(i int) string { return links[i] })

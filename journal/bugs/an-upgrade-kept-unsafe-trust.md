@@ -6,12 +6,15 @@
 
 **Cause.** Files that name no trust mean that anyone is trusted.
 
-**Fix.** In such a network an authority votes for the safe trust by itself, once most members have checked in with protocol 7. `roster draft` does the same. A lone source of stamps stays trusted, or nothing could be listed. A network that has ever distrusted anyone is left alone. So is one whose genesis demands protocol 7, which is how `init` now records a choice to trust everyone.
+**The first fix left a gap.** An authority voted for the safe trust by itself, once most members had checked in with protocol 7, and `roster draft` did the same. The old trust held until that version was in force, some four epochs after the upgrade, and with no service until the next roster. The finder's script still exited 1.
 
-**Tests.** `TestANetworkThatNeverNamedItsTrustGetsTheSafeOne` (internal/authority/service).
+**Rejected.** A node could go by the safe trust from its own upgrade. But jurors would then disagree on which proofs are valid, and nodes with `verify`, since only a version has a date that all know.
 
-**Cost.** The old trust holds until that version is in force, some four epochs after the upgrade. A network that 32c8f12 founded with both parties trusted cannot be told from the others, and must vote again.
+**Fix,** as a design review proposed. A node refuses to start until the version in force names the trust, and says what to do. It checks before it marks the folder, so the earlier release can still run there. The authorities' own vote is deleted, with their count of upgraded members.
+A policy names its trust if it distrusts anyone, or demands protocol 7. So a vote to trust anyone raises the protocol to 7, and a network must name its trust before it raises the protocol otherwise.
 
-**The finder's script** still exits 1, since it claims within seconds of the upgrade. It exits 0 if it first waits for that version.
-A node could go by the safe trust from its own upgrade. But it cannot tell these networks from the lab's of 32c8f12, or any other that chose to trust both, and would demote their earlier listings. Nodes and `verify` would also disagree, as only a version has a date that all know.
-So that gap is open: `TestAThirdMakeNothingPopularJustAfterTheUpgrade` is expected to fail.
+**Why there is a setting all the same.** A network of 958722a cannot name its trust under that release, and its listings and fresh reports would expire in the four epochs of notice. `trust_anyone` lets an operator accept the old trust meanwhile. The stored folders of that release open whole with it.
+
+**Tests.** `TestAThirdMakeNothingPopularJustAfterTheUpgrade` (internal/node), `TestANetworkThatNeverNamedItsTrustCanNameAny` (internal/authority/service), and `TestANetworkThatNamedNoTrustStartsOnceItHas` (e2e/upgrade), which follows the refusals' advice with the real program of 958722a.
+
+**Cost.** Such a network's upgrade takes a vote. A node that was away while the trust was named needs `install`.

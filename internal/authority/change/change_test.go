@@ -11,6 +11,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/authority/authoritytest"
 	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
@@ -80,7 +81,7 @@ func TestMotionsOnParameters(t *testing.T) {
 		{"stamps without a source", []change.Change{stamps}, ""},
 		{"stamps with one", []change.Change{stamps, source}, "[stamp claim] 3 4 20"},
 		{"trust in nobody", []change.Change{{Kind: change.SetTrust}}, "[claim] 3 4 20"},
-		{"trust in an unknown party", []change.Change{{Kind: change.SetTrust, Trust: 7}}, ""},
+		{"trust in anyone, which it has not yet named", []change.Change{{Kind: change.SetTrust, Trust: genesis.Anyone}}, "[claim] 3 4 20"},
 		{"a higher quorum", []change.Change{{Kind: change.SetQuorum, Number: 4}}, "[claim] 4 4 20"},
 		{"one that a liar could fork", []change.Change{{Kind: change.SetQuorum, Number: 2}}, ""},
 	} {
@@ -99,6 +100,9 @@ func TestMotionsOnParameters(t *testing.T) {
 		if _, err := w.Count(change.Bundle(ballots[:2])); err == nil {
 			t.Errorf("%s: one short of a quorum made a version", tc.name)
 		}
+	}
+	if w.CheckMotion(change.Change{Kind: change.SetTrust, Trust: 7}) == nil { // No ballot can spell that.
+		t.Error("it would trust an unknown party")
 	}
 }
 

@@ -1,6 +1,7 @@
 package change
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -72,6 +73,8 @@ func amend(p *genesis.Policy, c Change) (*genesis.Policy, error) {
 		p.Sources = append(p.Sources, c.Key)
 	case c.Kind == RetireSource && named && source >= 0:
 		p.Sources[source] = sig.PublicKey{}
+	case c.Kind == RaiseProtocol && !p.NamesTrust():
+		return nil, errors.New("that would pass for a choice to trust anyone; first vote for the network's trust")
 	case c.Kind == RaiseProtocol && c.Number > p.Protocol:
 		p.Protocol = c.Number
 	case c.Kind == SetQuorum && c.Number < least:
@@ -80,7 +83,7 @@ func amend(p *genesis.Policy, c Change) (*genesis.Policy, error) {
 		p.Quorum = c.Number
 	case c.Kind == SetSchemes && c.Schemes != strings.Join(p.Schemes, ","):
 		p.Schemes = strings.Split(c.Schemes, ",")
-	case c.Kind == SetTrust && c.Trust <= genesis.Anyone && c.Trust != p.Trusted():
+	case c.Kind == SetTrust && c.Trust <= genesis.Anyone && (c.Trust != p.Trusted() || !p.NamesTrust()):
 		p.TrustOnly(c.Trust)
 	default:
 		return nil, errNoDifference(c)

@@ -36,9 +36,8 @@ type Hello struct {
 	Withdraw bool           `json:"withdraw,omitempty"` // a member takes its request back
 	Contact  *Contact       `json:"contact,omitempty"`  // an authority's own
 
-	Latest   uint64 `json:"latest,omitempty"`   // a running member's latest roster version
-	Protocol int    `json:"protocol,omitempty"` // the newest that it speaks
-	Epoch    uint64 `json:"epoch,omitempty"`    // by its clock
+	Latest uint64 `json:"latest,omitempty"` // a running member's latest roster version
+	Epoch  uint64 `json:"epoch,omitempty"`  // by its clock
 	// Searched says that the caller has just dialled those whom an Answer missed. Notes has what they gave.
 	Searched bool        `json:"searched,omitempty"`
 	Notes    []link.Note `json:"notes,omitempty"`

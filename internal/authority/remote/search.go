@@ -17,7 +17,7 @@ const MaxSought = 64
 
 // CheckIn is Greet for a running member. If the authority misses others, it dials them, and brings it their notes.
 func (c *Client) CheckIn(ctx context.Context, contacts *Directory, rosters Rosters) (Answer, error) {
-	hello := Hello{Protocol: link.NewestProtocol, Epoch: contacts.genesis.EpochAt(time.Now())}
+	hello := Hello{Epoch: contacts.genesis.EpochAt(time.Now())}
 	if chain := rosters.Chain(); chain != nil {
 		hello.Latest = chain.Latest().Version
 	}

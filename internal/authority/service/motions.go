@@ -10,12 +10,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/authority/change"
-	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
@@ -232,18 +230,4 @@ func (s *service) followPeer(c change.Change) change.Change {
 		}
 	}
 	return c
-}
-
-// withSafeTrust adds a vote for that to the operator's, if the network has never named its trust, and most members have been upgraded.
-func (s *service) withSafeTrust(motions []change.Change) []change.Change {
-	safe, needed := change.SafeTrust(s.Genesis, s.Chain())
-	switch chosen := slices.ContainsFunc(motions, func(c change.Change) bool { return c.Kind == change.SetTrust }); {
-	case !needed:
-		s.upgraded = nil
-	case s.upgraded == nil:
-		s.upgraded = map[roster.ID]bool{}
-	case !chosen && 2*len(s.upgraded) > s.base.Roster.Len():
-		return append(motions, safe)
-	}
-	return motions
 }

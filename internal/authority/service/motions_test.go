@@ -189,27 +189,20 @@ func TestAnAuthorityThatCannotSaveItsVotesIsNoVoter(t *testing.T) {
 	})
 }
 
-func TestANetworkThatNeverNamedItsTrustGetsTheSafeOne(t *testing.T) {
+func TestANetworkThatNeverNamedItsTrustCanNameAny(t *testing.T) {
 	t.Parallel()
-	m := &meeting{newHall(t, 1, 1, time.Minute, func(g *genesis.Genesis) { g.Distrusts = 0 }), time.Now()}
-	m.configure(0)
-	s := m.open(0)
-	upgrade := func(members roster.ID) {
-		m.poll(s)
-		for id := range members {
-			s.attend(id, remote.Hello{Latest: 1, Protocol: change.NamesTrust}, m.now)
+	for _, trust := range []genesis.Trust{0, genesis.Anyone} {
+		m := &meeting{newHall(t, 1, 1, time.Minute, func(g *genesis.Genesis) { g.Distrusts = 0 }), time.Now()}
+		m.configure(0)
+		s := m.open(0)
+		check(t, Vote(s.Dir, change.Change{Kind: change.RaiseProtocol, Number: 8}))
+		if m.sit(5, s) || !s.status(m.now).NamesNoTrust {
+			t.Fatal("it takes the trust for named")
 		}
-	}
-	if upgrade(3); m.sit(5, s) {
-		t.Fatal("it makes a version that half of the members may be unable to read")
-	}
-	if upgrade(4); !m.sit(5, s) || s.Policy().Trusted() != 0 {
-		t.Fatalf("it still trusts %v", s.Policy().Trusted())
-	}
-	m.carry(change.Change{Kind: change.SetTrust, Trust: genesis.Anyone}, s)
-	s = m.open(0)
-	if upgrade(6); m.sit(10, s) {
-		t.Error("it undoes its operator's vote")
+		m.carry(change.Change{Kind: change.SetTrust, Trust: trust}, s)
+		if s.status(m.now).NamesNoTrust || s.Policy().Trusted() != trust {
+			t.Errorf("after a vote for %v it trusts %v, and its status is %+v", trust, s.Policy().Trusted(), s.status(m.now))
+		}
 	}
 }
 

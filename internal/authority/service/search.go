@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/registry"
 	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -19,9 +18,6 @@ func (s *service) attend(id roster.ID, hello remote.Hello, now time.Time) (sough
 	// With a clock that has leapt ahead, it would date a version so late that it held up all others.
 	if hello.Epoch == 0 || hello.Epoch+roster.Notice >= s.Genesis.EpochAt(now) {
 		s.checkedIn[id] = now
-	}
-	if hello.Protocol >= change.NamesTrust && s.upgraded != nil {
-		s.upgraded[id] = true
 	}
 	if s.session != nil && !s.awake && hello.Latest == s.base.Roster.Version {
 		s.session.level[id] = true

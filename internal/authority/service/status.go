@@ -28,6 +28,7 @@ type Status struct {
 	NeedsWord    bool   // more members are missing than it drops without its operator's word
 	Waking       bool   // it has not heard enough of the others since it started, and does not vote
 	Copied       bool   // nor are its files the ones that it left
+	NamesNoTrust bool   // so upgraded nodes do not start
 	LacksRecords bool   // so it votes on nobody's joining or returning
 	Behind       uint64 // a version that members have, and without which it does not vote; or 0
 	Stuck        string // why it cannot save or sign what is due
@@ -93,6 +94,7 @@ func (s *service) status(now time.Time) Status {
 	r, absence := s.base.Roster, s.config.Absence.Duration
 	status := Status{Version: r.Version, Peers: r.Len(), NextVote: s.nextVote(s.applicantWaits), Quorum: change.Quorum(s.base.Policy), CutOff: s.attendance.CutOff(absence), Crowded: s.crowded}
 	status.Waking, status.Copied, status.LacksRecords = waking, s.copied && waking, !s.history.whole()
+	status.NamesNoTrust = !s.Chain().NamesTrust(r.Version)
 	status.NeedsWord = s.attendance.NeedsWord(absence)
 	s.heardAt[s.key.Public()], s.waits[s.key.Public()] = now, waking || s.session == nil || s.isBehind() || s.stuck != nil
 	if s.isBehind() {

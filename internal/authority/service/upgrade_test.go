@@ -5,16 +5,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
-	"time"
 
 	"tallyfold.org/tallyfold/internal/authority/agree"
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/council"
 	"tallyfold.org/tallyfold/internal/authority/remote"
-	"tallyfold.org/tallyfold/internal/knownbug"
-	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/node/home"
-	"tallyfold.org/tallyfold/internal/rules"
 )
 
 // The folder is as 32c8f12 leaves it once it has drawn for a longer window, whose draft names no outgrown one.
@@ -63,25 +59,5 @@ func TestAuthoritiesOfTwoReleasesMakeNoQuorumTogether(t *testing.T) {
 		if status := s.status(m.now); status.Voters != want || status.NotUpgraded != 4-upgraded {
 			t.Errorf("with %d of four upgraded, it shows %d voters, and %d not upgraded", upgraded, status.Voters, status.NotUpgraded)
 		}
-	}
-}
-
-func TestAThirdMakeNothingPopularJustAfterTheUpgrade(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "U9", `any listing by claims is popular`) {
-		return
-	}
-	m := &meeting{newHall(t, 1, 1, time.Minute, func(g *genesis.Genesis) { g.Distrusts = 0 }), time.Now()}
-	m.configure(0)
-	s := m.open(0)
-	m.sit(2, s)
-	for _, id := range m.first.IDs() {
-		s.attend(id, remote.Hello{Latest: 1, Protocol: change.NamesTrust}, m.now)
-	}
-	if !m.sit(5, s) {
-		t.Fatal("the test's setting failed: no version names the trust")
-	}
-	if rules.Bar(m.genesis, s.Chain().At(m.genesis.EpochAt(m.now))) == 0 {
-		t.Errorf("all are upgraded, and until epoch %d any listing by claims is popular", s.Roster(0).FromEpoch)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/node/home"
@@ -25,7 +24,6 @@ func (c *Cluster) found(o Options) error {
 	random := rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "tallylab keys %d", h.Seed)))
 	g := h.Genesis(o.Start)
 	g.TrustOnly(g.Trusted() &^ o.Distrusts)
-	g.Protocol = change.NamesTrust // So `tallyfold roster draft` leaves its trust alone.
 	w, err := founding.New(random, g, h.Sizes(), h.Nodes, c.Address)
 	if err != nil {
 		return err

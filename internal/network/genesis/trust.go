@@ -69,5 +69,26 @@ func (p *Policy) Trusted() Trust { return Anyone &^ p.Distrusts }
 // Trusts says whether a party's word alone makes an item popular.
 func (p *Policy) Trusts(party Trust) bool { return p.Distrusts&party == 0 }
 
+// namesTrust is the first protocol whose networks all have the trust that they chose.
+const namesTrust = 7
+
 // TrustOnly makes the policy distrust all but some parties.
-func (p *Policy) TrustOnly(t Trust) { p.Distrusts = Anyone &^ t }
+func (p *Policy) TrustOnly(t Trust) {
+	p.Distrusts = Anyone &^ t
+	if t == Anyone { // Nothing else would tell that choice from none.
+		p.Protocol = max(p.Protocol, namesTrust)
+	}
+}
+
+// NamesTrust is false of a policy that is older than that choice, and so trusts anyone.
+func (p *Policy) NamesTrust() bool { return p.Distrusts != 0 || p.Protocol >= namesTrust }
+
+// LeastTrust returns the least with which the policy's schemes can list anything.
+func (p *Policy) LeastTrust() Trust {
+	safe := p.Clone()
+	safe.TrustOnly(0)
+	if safe.Validate() != nil {
+		return OneSource
+	}
+	return 0
+}

@@ -80,3 +80,9 @@ func readKeys(in *reader, most int) (keys []sig.PublicKey) {
 	}
 	return keys
 }
+
+// NamesTrust says whether the network had chosen whom it trusts alone by some version.
+func (c *Chain) NamesTrust(version uint64) bool {
+	named := func(s Seal) bool { return s.Version <= version && s.PolicyUnder(c.genesis).NamesTrust() }
+	return c.genesis.NamesTrust() || slices.ContainsFunc(c.changes, named)
+}

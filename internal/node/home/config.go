@@ -50,6 +50,10 @@ type Config struct {
 	// and it doubles the syncs. Turn it on where the disk is never rolled back, as on a machine of its own. See journal/heads.md.
 	TrustDisk bool `toml:"trust_disk,omitempty" comment:"This disk is never restored from a snapshot, so a log that seems intact is."`
 
+	// TrustAnyone lets a node run in a network that has never named its trust, so that it can be upgraded with no pause. It is off because
+	// a few liars can make anything popular there. Set it only until a roster names the trust. See journal/bugs/an-upgrade-kept-unsafe-trust.md.
+	TrustAnyone bool `toml:"trust_anyone,omitempty" comment:"Run though the network has never named its trust. Once it has, this does nothing."`
+
 	// Pyzor and DNS let SpamAssassin and Rspamd count with no plugin. On one core the first answered 100,000 checks a second,
 	// to pyzord's 5,300; the second's gain was not measured. They are off because whoever may ask the first can add
 	// sightings, and both know less than the milter: no known senders, and other keys. Turn one on for a filter that
