@@ -243,7 +243,7 @@ func (p *Peer) hurryMail() {}
 func (p *Peer) resendMail() { p.plane.Resume() }
 
 // doubtDisk is for a start that may not have been the first after all.
-func (p *Peer) doubtDisk() {}
+func (p *Peer) doubtDisk() { p.plane.Doubt() }
 
 func (p *Peer) describeMail(s *Status) {
 	counted := p.plane.Status()
@@ -258,6 +258,7 @@ func (p *Peer) describeMail(s *Status) {
 func (p *Peer) describeCounters(s *Status, t *term) {
 	counted := p.plane.Status()
 	s.TalliedReports, s.CatchingUp, s.LostUntil = p.shelves.Kept(), !counted.CaughtUp, counted.LostUntil
+	s.Held, s.Awaited = counted.Held, counted.Awaited
 	s.Queues = append(s.Queues, t.prover.Queues()...)
 }
 

@@ -3,6 +3,7 @@ package plane
 // This file is the holder: its own reports, and their receipts (rules 6 and 8). No report's delivery depends on it.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,7 +27,8 @@ type holder struct {
 
 	taken, saved uint64
 	unsynced     flow.FIFO[savedAt]
-	takenBy      flow.FIFO[takenBy]
+	// takenBy has what taken was at each recent beat.
+	takenBy []takenBy
 }
 
 // A sweep goes through a shelf's own reports, and asks about those that are not saved.
@@ -170,12 +172,9 @@ func (p *Plane) Hasten(item evidence.Item) {
 // Late returns how many of the peer's reports have waited for receipts for longer than some time, and how many it has taken in that time.
 // It leaves out old shelves whose reports have had all their tries: liars may hold every choice of those.
 func (p *Plane) Late(wait time.Duration) (late, taken int) {
-	for p.takenBy.Len() > 1 && p.takenBy.Front().at+wait < p.now.Mono {
-		p.takenBy.Pop()
-	}
 	taken = int(p.taken)
-	if p.takenBy.Len() > 0 {
-		taken -= int(p.takenBy.Front().taken)
+	if i, _ := slices.BinarySearchFunc(p.takenBy, p.now.Mono-wait, func(t takenBy, at time.Duration) int { return cmp.Compare(t.at, at) }); i > 0 {
+		taken -= int(p.takenBy[i-1].taken)
 	}
 	for _, t := range p.owing {
 		if !t.resting || p.recent(t.epoch) {
@@ -186,11 +185,8 @@ func (p *Plane) Late(wait time.Duration) (late, taken int) {
 }
 
 func (p *Plane) noteTaken() {
-	const kept = 4096
-	if p.takenBy.Len() >= kept {
-		p.takenBy.Pop()
-	}
-	p.takenBy.Push(takenBy{p.now.Mono, p.taken})
+	kept := int(2 * params.Deadline(p.seat.EpochLength()) / beat)
+	p.takenBy = append(p.takenBy[max(0, len(p.takenBy)-kept):], takenBy{p.now.Mono, p.taken})
 }
 
 func (p *Plane) noteOwing(t *table) {

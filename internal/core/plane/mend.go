@@ -46,12 +46,18 @@ func (p *Plane) recallStatement() {
 	case unread || p.Start == Lost || p.Shelves.Damaged():
 		p.statement = Statement{Lost: Never, Rebooted: Never}
 	case p.Start == Rebooted:
-		p.statement.Rebooted = Never
-		if len(p.statement.Eras) > 0 {
-			p.era().Doubt = Never
-		}
+		p.Doubt()
 	}
 	p.damaged = p.Shelves.Damaged()
+	p.saveStatement()
+}
+
+// Doubt says that the disk may be a snapshot.
+func (p *Plane) Doubt() {
+	p.statement.Rebooted = Never
+	if len(p.statement.Eras) > 0 {
+		p.era().Doubt = Never
+	}
 	p.saveStatement()
 }
 
@@ -64,6 +70,10 @@ func (p *Plane) beginEra() {
 		return
 	}
 	e := p.statement.Under(r)
+	if len(p.statement.Eras) > 0 { // A peer that its mates have mended since a loss or a reboot had yet to serve any later version then.
+		last := p.era()
+		e.Own, e.Doubt = lo.Ternary(last.Own < p.statement.Lost, 0, e.Own), min(e.Doubt, last.Doubt)
+	}
 	e.Past = 0
 	if r.Version > 1 {
 		e.Past = max(e.Own, max(r.FromEpoch, p.now.Epoch)+pastMargin)

@@ -352,13 +352,18 @@ type Status struct {
 	// Unsaved is how many own reports have no receipt. Saved counts those that have got one since the start.
 	Unsaved int
 	Saved   uint64
-	// Full says that the shelves have used up their budget.
-	Full bool
+	// Held is how many own reports are dated in this epoch or the last.
+	Held int
 }
 
 // Status describes the plane.
 func (p *Plane) Status() Status {
-	s := Status{Saved: p.saved, Full: p.Shelves.Bytes() >= p.Budget}
+	s := Status{Saved: p.saved}
+	for _, epoch := range []uint64{p.now.Epoch - 1, p.now.Epoch} {
+		if i, found := p.search(epoch); found && p.open(p.tables[i]) {
+			s.Held += p.tables[i].held
+		}
+	}
 	for _, t := range p.owing {
 		s.Unsaved += t.unsaved
 	}

@@ -41,6 +41,7 @@ type contents struct {
 	latest   map[Name]int32
 	used     map[allowance]int32
 	own      []int32 // the first rows of own reports that are sent
+	held     int     // own reports, sent or not
 	receipts map[Name]heldReceipt
 	// unindexed has the rows that were only carried, and are now bound for this peer's committee.
 	unindexed []int32
@@ -227,8 +228,11 @@ func (p *Plane) readEntry(t *table, at shelf.Offset, name Name, e shelf.Entry) {
 	if before == nil {
 		t.use(e.Holder, r)
 	}
-	if r.marks.has(Own) && r.marks.has(toAny) && (before == nil || !before.marks.has(Own)) {
-		t.own = append(t.own, int32(len(t.rows)))
+	if r.marks.has(Own) && (before == nil || !before.marks.has(Own)) {
+		t.held++
+		if r.marks.has(toAny) {
+			t.own = append(t.own, int32(len(t.rows)))
+		}
 	}
 	t.push(r)
 }

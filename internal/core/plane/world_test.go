@@ -1,3 +1,5 @@
+//go:build streams
+
 package plane_test
 
 import (
