@@ -7,10 +7,12 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -22,6 +24,12 @@ import (
 // maxAnswerBytes bounds an answer. The largest is a roster.
 const maxAnswerBytes = 256 << 20
 
+// direct has the time limits of [http.DefaultTransport].
+var direct = &http.Transport{
+	DialContext:         (&net.Dialer{Timeout: 30 * time.Second}).DialContext,
+	TLSHandshakeTimeout: 10 * time.Second, IdleConnTimeout: 90 * time.Second, ForceAttemptHTTP2: true,
+}
+
 // Client calls one node. It is safe for concurrent use.
 type Client struct {
 	base  string
@@ -30,15 +38,17 @@ type Client struct {
 }
 
 // New returns a client of the node at address, which is a URL or host:port.
-// A nil via means [http.DefaultClient].
+// It calls through via, which may be nil. Unless via has a transport of its own, no proxy is used, whatever the
+// environment says: one would see the token.
 func New(address string, via *http.Client) *Client {
 	if !strings.Contains(address, "://") {
 		address = "http://" + address
 	}
-	if via == nil {
-		via = http.DefaultClient
+	calls := *cmp.Or(via, &http.Client{})
+	if calls.Transport == nil {
+		calls.Transport = direct
 	}
-	return &Client{base: strings.TrimSuffix(address, "/"), http: via}
+	return &Client{base: strings.TrimSuffix(address, "/"), http: &calls}
 }
 
 // WithToken returns a client that shows the node its API's token.
