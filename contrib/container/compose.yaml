@@ -5,7 +5,7 @@
 # Or a member, and the milter:
 #   docker compose run --rm member join INVITATION --dir /data/node --no-run
 #   docker compose --profile member up -d
-# In a network of stamps, the default, a member's mail counts only if it is a gateway too. Make a source with
+# Networks count claims by default. In one that counts only stamps, a member's mail counts only if it is a gateway too. Make a source with
 # the network's ticket secret (user 65532 must be able to read it),
 # have the authorities add its card.json, and start its milter instead:
 #   docker compose run --rm -v "$PWD/ticket.secret:/ticket.secret:ro" member keygen --dir /data/source --role source --ticket-secret /ticket.secret
@@ -14,6 +14,8 @@
 #
 # They share the host's network, so every address is as in the guide: the API on
 # 127.0.0.1:7401, the milter on 127.0.0.1:7402, and a member's links on port 7400.
+#
+# A node has the host's /dev/shm, where a memo tells a restart from a reboot. A container's own is emptied at each restart.
 name: tallyfold
 
 x-common: &common
@@ -30,13 +32,13 @@ services:
     <<: *common
     profiles: [follower]
     command: [follow, --dir, /data/follower, "${FOLLOW:-}"]
-    volumes: ["data:/data"]
+    volumes: ["data:/data", "/dev/shm:/dev/shm"]
 
   member:
     <<: *common
     profiles: [member, gateway]
     command: [run, --dir, /data/node]
-    volumes: ["data:/data"]
+    volumes: ["data:/data", "/dev/shm:/dev/shm"]
 
   milter:
     <<: *common
@@ -52,4 +54,4 @@ services:
 
 volumes:
   data: # A member's keys are here: back it up.
-  milter: # Mail that waits for the node.
+  milter: # Mail that waits for the node, and the list of mail servers.

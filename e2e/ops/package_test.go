@@ -74,6 +74,28 @@ func TestThePackage(t *testing.T) {
 	t.Run("systemd finds the units sound and confined", func(t *testing.T) { checkUnits(t, root) })
 }
 
+// systemd removes a user's and a group's files there when the last unit that has them stops, and Docker a container's.
+func TestNoRestartLosesTheMemosInSharedMemory(t *testing.T) {
+	units, _ := filepath.Glob(contrib + "systemd/*.service")
+	if len(units) == 0 {
+		t.Fatal("there are no units")
+	}
+	for _, unit := range units {
+		if setting := regexp.MustCompile(`(?m)^(RemoveIPC|DynamicUser|TemporaryFileSystem)=.*`).FindString(read(t, unit)); setting != "" {
+			t.Errorf("%s has %s", unit, setting)
+		}
+	}
+	nodes := regexp.MustCompile(`command: \[(?:run|follow),.*\n.*`).FindAllString(read(t, contrib+"container/compose.yaml"), -1)
+	if len(nodes) != 2 {
+		t.Fatalf("the nodes in compose.yaml are %q", nodes)
+	}
+	for _, node := range nodes {
+		if !strings.Contains(node, `"/dev/shm:/dev/shm"`) {
+			t.Errorf("compose.yaml has %s", node)
+		}
+	}
+}
+
 func checkLinks(t *testing.T, doc string) {
 	link := regexp.MustCompile(`\]\(([^)#:]+)[)#]`)
 	documents, _ := filepath.Glob(filepath.Join(doc, "[dj]*/*.md"))
