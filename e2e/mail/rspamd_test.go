@@ -31,11 +31,15 @@ group "rbl" { .include "%[1]s/local.d/rbl_group.conf" }
 
 // startRspamd runs an Rspamd that uses node i, and returns a function that scans a message until the result has what is wanted.
 func (n network) startRspamd(i int) (scan func(mail, want string) string) {
+	return n.startRspamdWith(i, rspamdSite)
+}
+
+func (n network) startRspamdWith(i int, site string) (scan func(mail, want string) string) {
 	dir, address := openDir(n.t), freeAddress(n.t)
 	must(n.t, os.Mkdir(filepath.Join(dir, "local.d"), 0o755))
 	installContrib(n.t, "rspamd/digest/r*", filepath.Join(dir, "local.d"), "SECRET", dnsSecret, "local hash =", strictRules+"local hash =")
 	putFile(n.t, dir, "tlds", "com\norg\n")
-	config := putFile(n.t, dir, "rspamd.conf", fmt.Sprintf(rspamdSite, dir, address, n.startUnbound(i)))
+	config := putFile(n.t, dir, "rspamd.conf", fmt.Sprintf(site, dir, address, n.startUnbound(i)))
 	startDaemon(n.t, "rspamd", "--no-fork", "--insecure", "--config", config, "--var", "DBDIR="+dir)
 	awaitListening(n.t, address)
 	return func(mail, want string) string {

@@ -78,6 +78,10 @@ service imap-login {
 
 // dovecotBefore starts Dovecot with contrib/dovecot. It returns what puts a message in the inbox, and moves it to a folder.
 func dovecotBefore(t *testing.T, scanPort string) func(message, folder string) {
+	return dovecotMovingBy(t, scanPort, func(_, folder string) string { return "MOVE 1 " + folder })
+}
+
+func dovecotMovingBy(t *testing.T, scanPort string, move func(literal, folder string) string) func(message, folder string) {
 	dir, address := openDir(t), freeAddress(t)
 	host, port, _ := strings.Cut(address, ":")
 	installContrib(t, "dovecot/*", dir, "/etc/dovecot/tallyfold", dir, contribScanPort, scanPort)
@@ -93,9 +97,8 @@ func dovecotBefore(t *testing.T, scanPort string) func(message, folder string) {
 		must(t, err)
 		defer imap.Close()
 		message = strings.ReplaceAll(message, "\n", "\r\n")
-		for _, command := range []string{
-			"LOGIN reader secret", "CREATE " + folder, fmt.Sprintf("APPEND INBOX {%d+}\r\n%s", len(message), message), "SELECT INBOX", "MOVE 1 " + folder,
-		} {
+		literal := fmt.Sprintf("{%d+}\r\n%s", len(message), message)
+		for _, command := range []string{"LOGIN reader secret", "CREATE " + folder, "APPEND INBOX " + literal, "SELECT INBOX", move(literal, folder)} {
 			must(t, imap.PrintfLine("a %s", command))
 			line := ""
 			for !strings.HasPrefix(line, "a ") {
@@ -126,6 +129,16 @@ func (r *relay) awaitSpamReports(want int) {
 		}
 		return nil
 	})
+}
+
+func TestMailThatIsAppendedToJunkIsReported(t *testing.T) {
+	t.Parallel()
+	n, port := start(t, "claim"), freeAddress(t)
+	r := n.relay(0, relayOptions{flags: []string{"--scan", port}})
+	file := dovecotMovingBy(t, port, func(literal, folder string) string { return "APPEND " + folder + " " + literal })
+	file(letter("choir.example", 1, news), "Archive")
+	file(letter("watches.example", 0, pitch), "Junk")
+	r.awaitSpamReports(1)
 }
 
 func TestATrapAJunkFolderAFilterAndAnOperatorTogetherGetSpamRefused(t *testing.T) {
