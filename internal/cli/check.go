@@ -2,9 +2,7 @@ package cli
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
-	"fmt"
 	"net/http"
 	"os"
 	"strings"
@@ -18,15 +16,19 @@ import (
 
 func newCheck() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "check FINGERPRINT...",
-		Short: "Ask a node whether items are popular",
-		Args:  cobra.MatchAll(cobra.MinimumNArgs(1), noFiles),
+		Use:   "check FINGERPRINT|FILE...",
+		Short: "Ask a node whether items, or the keys of saved messages, are popular",
+		Args:  cobra.MinimumNArgs(1),
 	}
 	a := newAsker(cmd)
 	scheme := cmd.Flags().String("scheme", "", "the kind of evidence (default: whichever lists the item)")
-	cmd.RunE = func(cmd *cobra.Command, fingerprints []string) error {
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		fingerprints, err := fingerprintsIn(args)
+		if err != nil {
+			return err
+		}
 		return refusals(ask(cmd, a, func(ctx context.Context, c *client.Client) (client.Results, error) {
-			return lookUp(ctx, c, asListed(fingerprints), *scheme)
+			return lookUp(ctx, c, fingerprints, *scheme)
 		}, showResults))
 	}
 	return cmd
@@ -91,14 +93,4 @@ func weight(r client.Result) int {
 		return 1
 	}
 	return 0
-}
-
-// noFiles refuses a message that is given in place of its fingerprint.
-func noFiles(cmd *cobra.Command, fingerprints []string) error {
-	for _, name := range fingerprints {
-		if _, err := hex.DecodeString(name); err != nil && isFile(name) {
-			return fmt.Errorf("%s is a file; to ask about the message in it: %s $(tallyfold fingerprint %[1]s)", name, cmd.CommandPath())
-		}
-	}
-	return nil
 }

@@ -33,9 +33,12 @@ var statusMeanings = map[string]string{
 
 func newExplain() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "explain FINGERPRINT",
+		Use:   "explain FINGERPRINT|FILE",
 		Short: "Ask a node why an item is listed, remembered or cleared, and export the certificate",
-		Args:  cobra.MatchAll(cobra.ExactArgs(1), noFiles),
+		Long: `Ask a node why an item is listed, remembered or cleared, and export the certificate.
+
+FILE is a saved message. Of its keys, the one with the strongest listing is explained.`,
+		Args: cobra.ExactArgs(1),
 	}
 	a := newAsker(cmd)
 	scheme := cmd.Flags().String("scheme", "", "the kind of evidence (default: whichever lists the item)")
@@ -44,6 +47,15 @@ func newExplain() *cobra.Command {
 	cleared := cmd.Flags().Bool("clearing", false, "say who asks to clear the item, even if they are too few")
 	cmd.MarkFlagsMutuallyExclusive("listing", "clearing")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if namesFile(args[0]) {
+			keys, err := fingerprintsIn(args)
+			if err != nil {
+				return err
+			}
+			if args[0], err = telling(cmd, a, keys, *scheme); err != nil {
+				return err
+			}
+		}
 		if *cleared || !*listing && isCleared(cmd.Context(), a, args[0]) {
 			certificate, err := ask(cmd, a, func(ctx context.Context, c *client.Client) (client.ClearingCertificate, error) {
 				return c.Clearing(ctx, args[0])

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 	"tallyfold.org/tallyfold/internal/mail/judge"
@@ -116,10 +118,13 @@ func (s Saved) has(text string) bool {
 func (s Saved) domain() string { return s.From[strings.LastIndexByte(s.From, '@')+1:] }
 
 func couldName(m client.Message, text string) bool {
+	return slices.ContainsFunc(scoring(m), func(key []byte) bool { return hex.EncodeToString(key) == text })
+}
+
+func scoring(m client.Message) [][]byte {
 	none := new(stock.Stock)
 	plan, spam := judge.PlanFor(m, false, none), judge.SpamPlanFor(m, false, none)
-	keys := slices.Concat(plan.Marks, plan.Header, plan.Body, judge.PlanFor(m, true, none).Body, spam.Own, spam.Hints, spam.Weak)
-	return slices.ContainsFunc(keys, func(key []byte) bool { return hex.EncodeToString(key) == text })
+	return slices.Concat(plan.Marks, plan.Header, plan.Body, judge.PlanFor(m, true, none).Body, spam.Own, spam.Hints, spam.Weak)
 }
 
 // Verdict returns what the relay said of the message. That is the topmost, since one below may be a stranger's.
@@ -162,4 +167,17 @@ func signedBy(domain string, sketch fingerprint.Sketch) client.Message {
 	m := client.Message{From: "@" + domain, Aligned: domain != ""}
 	sketch.Describe(&m)
 	return m
+}
+
+// Scoring returns, in hex, each key whose listing would score a saved message. The one that its header names comes first.
+func Scoring(raw []byte) (keys []string) {
+	s, _ := Open(raw) // In doubt, it is the message as it was saved.
+	if named := s.Verdict().Fingerprint; isKey(named) {
+		keys = append(keys, named)
+	}
+	m, _ := Describe(raw, "")
+	for _, key := range scoring(m) {
+		keys = append(keys, hex.EncodeToString(key))
+	}
+	return lo.Uniq(keys)
 }
