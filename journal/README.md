@@ -109,6 +109,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | Mail and operators | |
 |---|---|
 | [accepted-mail](accepted-mail.md) | how a node hears that mail was finally accepted, and how a header survives a content filter |
+| [beside-other-software](beside-other-software.md) | whose `Received` line is believed; a log that nothing waits for; ten faults that came of trusting defaults |
 | [saved-files](saved-files.md) | reading files and mailboxes as people save them, and which libraries do it |
 | [one-key-that-marks](one-key-that-marks.md), [scopes](scopes.md) | one key of all the words, and traits that only hint; clones against many domains |
 | [spam-reports](spam-reports.md) | a second count, under keys of its own; how far links can be trusted |

@@ -59,6 +59,8 @@ type relay struct {
 	milter            *daemon
 	milterArgs        []string
 	milterAddress     string
+	// poseAs has further arguments of swaks, by which a message comes from another client.
+	poseAs []string
 }
 
 type relayOptions struct {
@@ -134,8 +136,10 @@ var replyToData = regexp.MustCompile(`(?m)^ -> \d+ lines sent\n<(?:-|\*\*) +(\d{
 // send has swaks offer a message, whose lines end in LF, to a user of the relay. It returns Postfix's answer.
 func (r *relay) send(user, message string) (reply string) {
 	r.t.Helper()
-	output, err := run(r.t, strings.NewReplacer("\n.", "\r\n..", "\n", "\r\n").Replace(message)+".", "swaks", "--server", r.smtp, "--helo", "client.example", "--timeout", "90",
-		"--from", "bounces@sender.example", "--to", user+"@"+r.domain, "--no-data-fixup", "--suppress-data", "--data", "-")
+	output, err := run(r.t, strings.NewReplacer("\n.", "\r\n..", "\n", "\r\n").Replace(message)+".", "swaks", append([]string{
+		"--server", r.smtp, "--helo", "client.example", "--timeout", "90",
+		"--from", "bounces@sender.example", "--to", user + "@" + r.domain, "--no-data-fixup", "--suppress-data", "--data", "-",
+	}, r.poseAs...)...)
 	found := replyToData.FindStringSubmatch(output)
 	if found == nil {
 		r.t.Fatalf("swaks: %v\n%s", err, output)

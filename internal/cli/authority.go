@@ -47,8 +47,9 @@ beforehand, and compare the network's id with the other founders.
 A later authority names the network's link, and has a vote once the others have added it.`,
 		Args: cobra.NoArgs,
 	}
-	log := newLogFlags(cmd)
+	logging := newLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		log := logging.open(cmd)
 		signal.Ignore(syscall.SIGHUP) // Log rotation sends it, and so does a terminal that closes.
 		if _, err := service.ReadConfig(*dir); err != nil {
 			return err
@@ -56,11 +57,11 @@ A later authority names the network's link, and has a vote once the others have 
 		if err := adoptNetwork(cmd.Context(), *dir, network); err != nil {
 			return err
 		}
-		metrics, err := openMetrics(metricsAddress, allowFrom)
+		metrics, err := openMetrics(metricsAddress, allowFrom, log)
 		if err != nil {
 			return err
 		}
-		return service.Run(cmd.Context(), *dir, metrics, log.logger(cmd.ErrOrStderr()))
+		return service.Run(cmd.Context(), *dir, metrics, log)
 	}
 	metricsFlag(cmd, &metricsAddress, "127.0.0.1:7405")
 	cmd.Flags().StringSliceVar(&allowFrom, "allow-from", nil, "the `networks` that may read the metrics, besides loopback")

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"log/slog"
 	"net"
 
 	"github.com/spf13/cobra"
@@ -32,10 +33,10 @@ func metricsFlag(cmd *cobra.Command, address *string, usual string) {
 	cmd.Flags().StringVar(address, "metrics", "", "serve /metrics for Prometheus at this `address`, such as "+usual)
 }
 
-func openMetrics(address string, allowFrom []string) (exposition.Port, error) {
+func openMetrics(address string, allowFrom []string, log *slog.Logger) (exposition.Port, error) {
 	if address == "" {
 		return exposition.Port{}, nil
 	}
 	l, admitted, err := listenFor("--metrics", address, allowFrom)
-	return exposition.Port{Listener: l, Gate: access.Gate{Allowed: admitted, Address: address}}, err
+	return exposition.Port{Listener: l, Gate: access.Gate{Allowed: admitted, Address: address, ForPrograms: true, Log: log}}, err
 }

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 
 	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/internal/program"
 )
 
 // logFlags holds the flags of a command that runs until it is stopped.
@@ -23,12 +25,14 @@ func newLogFlags(cmd *cobra.Command) *logFlags {
 	return f
 }
 
-func (f *logFlags) logger(w io.Writer) *slog.Logger {
+func (f *logFlags) open(cmd *cobra.Command) *slog.Logger { return program.OpenLog(cmd, f.handler) }
+
+func (f *logFlags) handler(w io.Writer) slog.Handler {
 	options := &slog.HandlerOptions{Level: f.level}
 	if f.format == "json" {
-		return slog.New(slog.NewJSONHandler(w, options))
+		return slog.NewJSONHandler(w, options)
 	}
-	return slog.New(slog.NewTextHandler(w, options))
+	return slog.NewTextHandler(w, options)
 }
 
 type logFormat string

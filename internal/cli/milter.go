@@ -84,7 +84,7 @@ With --scan it does the same for Exim, Rspamd and SpamAssassin, over HTTP.`,
 	apiFlag(cmd, &o.api)
 	log, flags := newLogFlags(cmd), cmd.Flags()
 	flags.StringVar(&o.dir, "dir", "", "use the node that runs in this `folder`")
-	flags.StringVar(&o.state, "state", "", "keep mail that waits for the node in this `folder` (default: milter, in that of --dir)")
+	flags.StringVar(&o.state, "state", "", "keep mail that waits for the node, and the list of mail servers, in this `folder` (default: milter, in that of --dir)")
 	flags.StringVar(&o.listen, "listen", "127.0.0.1:7402", "the `address` at which Postfix connects: HOST:PORT, or unix:PATH")
 	// Scanning gives Exim, Rspamd and SpamAssassin the milter's keys and known senders; it was not timed. It is off because
 	// Postfix needs no second port. Turn it on for those three. See journal/relay.md.
@@ -108,7 +108,7 @@ With --scan it does the same for Exim, Rspamd and SpamAssassin, over HTTP.`,
 	for _, flag := range []string{"action", "claim-action"} {
 		completeWith(cmd, flag, string(milter.Header), string(milter.Defer), string(milter.Reject))
 	}
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return o.run(cmd.Context(), log.logger(cmd.ErrOrStderr())) }
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return o.run(cmd.Context(), log.open(cmd)) }
 	return cmd
 }
 
@@ -131,7 +131,10 @@ func (o milterOptions) run(ctx context.Context, log *slog.Logger) error {
 	if err := scanner.NameNetworks(networks); err != nil {
 		log.Warn("`tallyfold report --dir` will not know of --allow-from; give it --scan", "error", err)
 	}
-	metrics, err := openMetrics(o.metrics, o.allowFrom)
+	if err := scanner.RecallServers(); err != nil {
+		log.Warn("until each mail server has connected again, what it hands on is judged again", "error", err)
+	}
+	metrics, err := openMetrics(o.metrics, o.allowFrom, log)
 	if err != nil {
 		return err
 	}
@@ -146,7 +149,7 @@ func (o milterOptions) run(ctx context.Context, log *slog.Logger) error {
 			return err
 		}
 		serving.Go(func() error {
-			return scanner.Serve(ctx, filters, access.Gate{Allowed: admitted, Address: o.scanPort}, log)
+			return scanner.Serve(ctx, filters, access.Gate{Allowed: admitted, Address: o.scanPort, ForPrograms: true, Log: log}, log)
 		})
 	}
 	serving.Go(func() error { return metrics.Serve(ctx, scanner.Describe) })

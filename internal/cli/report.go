@@ -157,7 +157,7 @@ func (o milterOptions) newSpamReporter() (spamReporter, error) {
 		if err != nil {
 			return nil, err
 		}
-		return scanner.ReportSpam, scanner.RecallNetworks()
+		return scanner.ReportSpam, errors.Join(scanner.RecallNetworks(), scanner.RecallServers())
 	}
 	if err := access.CheckAddress(o.scanPort); err != nil {
 		return nil, fmt.Errorf("--scan: %w", err)

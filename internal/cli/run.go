@@ -21,7 +21,7 @@ SIGHUP makes it read its keys/ again.`,
 	}
 	log := newLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		opts.Log = log.logger(cmd.ErrOrStderr())
+		opts.Log = log.open(cmd)
 		return node.Run(cmd.Context(), dir, opts)
 	}
 	cmd.Flags().StringVar(&dir, "dir", ".", "the node's folder")

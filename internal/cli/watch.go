@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,6 +32,8 @@ While the node is down or stale it waits, and then catches up.`,
 	since := cmd.Flags().Duration("since", 0, "also print the lapsed listings of so long a `time`, if this relay has copies")
 	noCopies := cmd.Flags().Bool("no-copies", false, "leave the copies out, which a node gives only on its own machine")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		// systemd takes a death by that for a clean end. Its notes are not written aside, where one could land in the middle of an event.
+		signal.Ignore(syscall.SIGPIPE)
 		node, err := a.connect()
 		if err != nil {
 			return err

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"tallyfold.org/tallyfold/internal/program/aside"
 )
 
 // stallingLog is a file whose writes wait while stalled is locked.
@@ -25,7 +27,7 @@ func TestANodeStaysCurrentWhileItsLogLinesCannotBeWritten(t *testing.T) {
 	t.Parallel()
 	var log stallingLog
 	tr := newTrial(t, 4*time.Second, 0)
-	tr.startWith(0, Options{Log: slog.New(slog.NewTextHandler(&log, nil))})
+	tr.startWith(0, Options{Log: slog.New(slog.NewTextHandler(aside.New(&log, func(int) {}), nil))})
 	tr.start(1, 2, 3, 4)
 	tr.awaitReady(0)
 	log.stalled.Lock()
@@ -35,20 +37,4 @@ func TestANodeStaysCurrentWhileItsLogLinesCannotBeWritten(t *testing.T) {
 		item, err := tr.client(0).Lookup(t.Context(), trialPrint, "")
 		return err == nil && !item.Stale && item.Epoch >= later
 	})
-}
-
-func TestLinesThatWaitAreFewAndKeepTheirOrder(t *testing.T) {
-	var file stallingLog
-	log, finish := logAside(slog.New(slog.NewTextHandler(&file, nil)))
-	file.stalled.Lock()
-	log.Info("first")
-	for range 2 * maxLinesAside {
-		log.Info("later")
-	}
-	file.stalled.Unlock()
-	finish()
-	lines := strings.Split(strings.TrimSpace(file.text.String()), "\n")
-	if len(lines) != maxLinesAside || !strings.HasSuffix(lines[0], "first") {
-		t.Errorf("%d lines were written, beginning with %q", len(lines), lines[0])
-	}
 }

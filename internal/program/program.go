@@ -35,8 +35,9 @@ func Run(name, purpose string, commands ...*cobra.Command) int {
 	})
 	root.AddCommand(commands...)
 	allowDays(root)
+	defer flushLog(root)
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintf(os.Stderr, "%s: %v\n", name, err)
+		fmt.Fprintf(root.ErrOrStderr(), "%s: %v\n", name, err)
 		if errors.Is(err, ErrTemporary) {
 			return exitTemporary
 		}

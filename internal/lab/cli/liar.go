@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyfold.org/tallyfold/internal/lab/liar/process"
+	"tallyfold.org/tallyfold/internal/program"
 )
 
 func liarCommand() *cobra.Command {
@@ -21,7 +23,7 @@ func liarCommand() *cobra.Command {
 ` + "`tallylab run`" + ` starts one for each of a trace's liars, unless it may host them.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return process.Run(cmd.Context(), dir, den, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+			return process.Run(cmd.Context(), dir, den, program.OpenLog(cmd, func(w io.Writer) slog.Handler { return slog.NewTextHandler(w, nil) }))
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", ".", "the node's folder")

@@ -42,6 +42,15 @@ func unpack(file io.Reader) (*bufio.Reader, error) {
 	if rest := bytes.TrimLeft(start, "\r\n"); isMbox(rest) || field.Match(rest) {
 		_, _ = text.Discard(len(start) - len(rest)) // So much is in the buffer.
 	}
+	return WithLineFeeds(text)
+}
+
+// WithLineFeeds reads a file whose lines end in CR alone as if they ended in LF.
+func WithLineFeeds(text *bufio.Reader) (*bufio.Reader, error) {
+	start, err := text.Peek(startBytes)
+	if err != nil && err != io.EOF {
+		return nil, err
+	}
 	if bytes.Count(start, []byte("\r")) > 1 && !bytes.Contains(start, []byte("\n")) {
 		return bufio.NewReader(lineFeeds{text}), nil
 	}

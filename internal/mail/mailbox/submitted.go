@@ -16,13 +16,14 @@ var (
 	withSMTP   = regexp.MustCompile(`(?i)\swith\s+\w*smtp`)
 	byServer   = regexp.MustCompile(`(?:^|\s)by\s+(\S+)`)
 	byLogin    = regexp.MustCompile(`(?i)\swith\s+\w*smtps?a\b`)
-	bySendmail = regexp.MustCompile(`(?i)\swith\s+local\b|\(Postfix, from userid`)
+	bySendmail = regexp.MustCompile(`(?i)\swith\s+local\b|^by\s+\S+\s+\([^;]*, from userid \d+\)`) // Postfix's name there is its mail_name.
 	fromClient = regexp.MustCompile(`^from\s+\S+\s+\((?:(\S+)\s+)?\[(?:IPv6:)?([^\]]+)\]`)
 )
 
 // Submitted says that one of the site's own users has sent it. It looks for a user's hop, below none but those by which
-// a server had the message back from a filter, or from another host of its site. The operator may have named some of those.
-func (e Envelope) Submitted(named func(netip.Addr) bool) bool {
+// a server had the message back from a filter, or from another host of its site.
+// runs says whether a client, by its confirmed name and its address, is known to be that server of the site.
+func (e Envelope) Submitted(runs func(server, host string, client netip.Addr) bool) bool {
 	received := e.received
 	var server, passedBy, passedTo string
 	for i, hop := range received {
@@ -38,7 +39,7 @@ func (e Envelope) Submitted(named func(netip.Addr) bool) bool {
 		case !withSMTP.MatchString(hop):
 		case address.IsLoopback():
 			server = cmp.Or(server, by)
-		case named(address):
+		case i+1 < len(received) && runs(serverOf(received[i+1]), name, address):
 			server = ""
 		case address.IsPrivate() || siteOf(name) != "" && siteOf(name) == siteOf(by):
 			server, passedBy, passedTo = "", name, cmp.Or(passedTo, by)

@@ -67,6 +67,9 @@ func (c *guarded) Read(p []byte) (n int, err error) {
 		if c.checked, err = readPacket(c.in); err != nil {
 			return 0, err
 		}
+		if c.checked[lengthBytes] == 'C' {
+			c.checked = withCaller(c.checked, c.RemoteAddr())
+		}
 	}
 	n = copy(p, c.checked)
 	c.checked = c.checked[n:]
@@ -111,6 +114,16 @@ func withPlainClient(packet []byte) []byte {
 		return packet
 	}
 	data := string(host) + "\x00U"
+	return append(binary.BigEndian.AppendUint32(nil, uint32(len(data))), data...)
+}
+
+// withCaller puts the mail server's own address, and a space, before its client's name. The library shows a session no connection.
+func withCaller(packet []byte, caller net.Addr) []byte {
+	address := net.IPv6loopback
+	if tcp, ok := caller.(*net.TCPAddr); ok {
+		address = tcp.IP
+	}
+	data := fmt.Sprintf("C%s %s", address, packet[lengthBytes+1:])
 	return append(binary.BigEndian.AppendUint32(nil, uint32(len(data))), data...)
 }
 

@@ -25,6 +25,9 @@ import (
 // drain is how long the mail server's sessions get to finish when the milter stops.
 const drain = 5 * time.Second
 
+// serversMacros say which server has connected, and at which of its ports.
+var serversMacros = []protocol.MacroName{protocol.MacroMTAFQDN, protocol.MacroMTAVersion, protocol.MacroDaemonName}
+
 // Action is what becomes of a message that is listed as spam.
 type Action string
 
@@ -77,6 +80,10 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 		}),
 		protocol.WithNegotiationCallback(negotiate),
 		protocol.WithActions(protocol.OptAddHeader|protocol.OptChangeHeader),
+		// Or Postfix sends those that the site has listed for its other milters. Older ones ignore a request for the connection's.
+		protocol.WithMacroRequest(protocol.StageConnect, serversMacros),
+		protocol.WithMacroRequest(protocol.StageMail, append([]protocol.MacroName{protocol.MacroAuthAuthen}, serversMacros...)),
+		protocol.WithMacroRequest(protocol.StageEOM, []protocol.MacroName{protocol.MacroQueueId}),
 		// A signature can depend on the space after a header's colon. Without replies to
 		// wait for, a message of many headers costs the mail server no more than any other.
 		protocol.WithProtocols(protocol.OptHeaderLeadingSpace|protocol.OptNoHeaderReply|protocol.OptNoBodyReply|
@@ -96,7 +103,7 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 }
 
 // negotiate does without the options that a mail server lacks. The library would hang up, and its mail go unscanned.
-func negotiate(theirs, ours uint32, _, actions protocol.OptAction, offered, wanted protocol.OptProtocol, size protocol.DataSize,
+func negotiate(theirs, ours uint32, allowed, actions protocol.OptAction, offered, wanted protocol.OptProtocol, size protocol.DataSize,
 ) (uint32, protocol.OptAction, protocol.OptProtocol, protocol.DataSize, error) {
-	return min(theirs, ours), actions, offered & wanted, size, nil // Every version has those actions.
+	return min(theirs, ours), allowed & actions, offered & wanted, size, nil // Every version can change headers.
 }

@@ -9,6 +9,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/mail/site"
 )
 
 // arrival is a message at one of a site's servers.
@@ -70,7 +71,13 @@ func TestAnotherAuthorShedsNoMarkAndBorrowsNoFavour(t *testing.T) {
 func TestAcceptedMailIsNotJudgedByAMilterThatHasJustStarted(t *testing.T) {
 	queued, backup := received("mx (Postfix) with ESMTPS id A1"), received("mx2 (Postfix) with ESMTP id A1")
 	from := func(client, field string) string { return strings.Replace(field, "192.0.2.7", client, 1) }
-	unqueued := received("mx (Postfix) with ESMTP")
+	unqueued, foreign := received("mx (Postfix) with ESMTP"), received("out.sender.example (Postfix) with ESMTP id C3")
+	const gateway = "198.51.100.1"
+	metEarlier := []site.Server{
+		{Name: "mx2", Program: "Postfix", Address: netip.MustParseAddr("198.51.100.2")},
+		{Name: "exim", Address: netip.MustParseAddr("198.51.100.2")},
+		{Name: "mx3", Program: "Our", Address: netip.MustParseAddr("198.51.100.3")},
+	}
 	for name, tc := range map[string]struct{ daemon, client, fields, want string }{
 		"back from a filter":           {"", "127.0.0.1", "X-Tallyfold: allowed\r\n" + queued, "remove 1\nX-Tallyfold allowed\naccept"},
 		"below the filter's own line":  {"", "127.0.0.1", from("127.0.0.1", received("mx (mx [127.0.0.1]) (amavis) with ESMTP id x")) + queued, "accept"},
@@ -78,20 +85,34 @@ func TestAcceptedMailIsNotJudgedByAMilterThatHasJustStarted(t *testing.T) {
 		"a user's, before the queue":   {"", "127.0.0.1", received("mx (Postfix) with ESMTPSA"), "accept"},
 		"with its lines removed":       {"ACCEPTED", "192.0.2.9", "", "accept"},
 		"from a backup host":           {"", "198.51.100.2", backup, "accept"},
-		"from Exim":                    {"", "198.51.100.2", received("mx2 with esmtps  (TLS1.3) tls TLS_AES\n\t(Exim 4.96)\n\t(envelope-from <a@b.example>)\n\tid 1a-2b"), "accept"},
+		"from Exim":                    {"", "198.51.100.2", received("exim with esmtps  (TLS1.3) tls TLS_AES\n\t(Exim 4.96)\n\t(envelope-from <a@b.example>)\n\tid 1a-2b"), "accept"},
 		"a backup's, before the queue": {"", "127.0.0.1", from("198.51.100.2", unqueued) + backup, "accept"},
 		"after a long greeting":        {"", "127.0.0.1", strings.Replace(unqueued, "a.example", strings.Repeat("a", 2040), 1) + queued, "550"},
 		"forged, by a private address": {"", "10.0.0.9", queued, "550"},
-		"forged, through a gateway":    {"", "127.0.0.1", backup + queued, "550"},
+		"forged, through a gateway":    {"", "127.0.0.1", foreign + queued, "550"},
 		"before the queue":             {"", "127.0.0.1", received("mx (Postfix) with ESMTP") + queued, "550"},
+		"from a backup, at port 25":    {"INBOUND", "198.51.100.2", backup, "accept"},
+		"a user's, from a backup":      {"INBOUND", "198.51.100.2", received("mx2 (Postfix) with ESMTPSA id A1"), "accept"},
+		"a stranger's, from a backup":  {"INBOUND", "198.51.100.2", foreign + queued, "550"},
+		"through a named gateway":      {"INBOUND", gateway, foreign, "550"},
+		"the same, at another port":    {"", gateway, foreign, "550"},
+		"a stranger's user's":          {"INBOUND", gateway, received("out.sender.example (Postfix) with ESMTPSA id C3"), "550"},
+		"with this server's line":      {"INBOUND", gateway, queued, "550"},
+		"with the backup's line":       {"INBOUND", gateway, backup, "550"},
+		"with a line from the backup":  {"INBOUND", gateway, from("198.51.100.2", foreign) + backup, "550"},
+		"the same, on loopback":        {"INBOUND", "127.0.0.1", from("198.51.100.2", foreign) + backup, "550"},
+		"under another mail_name":      {"INBOUND", "198.51.100.3", received("mx3 (Our Mail (Debian)) with ESMTP id A1"), "accept"},
 		"with a forged line":           {"", "192.0.2.7", queued, "550"},
 		"forged, through a proxy":      {"INBOUND", "127.0.0.1", queued, "550"},
 		"forged, and fetched":          {"", "127.0.0.1", "Received: from pop.example [192.0.2.9] by mx with POP3 (fetchmail)\r\n" + queued, "550"},
-		"fetched from elsewhere":       {"", "127.0.0.1", backup, "550"},
+		"fetched from elsewhere":       {"", "127.0.0.1", foreign, "550"},
 	} {
 		node := listedAsSpam("stamp")
 		c := configFor(node)
 		c.Scanner.Site.Networks = []netip.Prefix{netip.MustParsePrefix("198.51.100.0/29"), netip.MustParsePrefix("0.0.0.0/0")}
+		for _, server := range metEarlier {
+			c.Scanner.Site.Meet(server)
+		}
 		got := arrival{daemon: tc.daemon, client: tc.client, queueID: "B2", message: tc.fields + plain}.at(t, serve(t, c))
 		if counted := node.last.Load() != nil; got != tc.want || counted != (tc.want == "550") {
 			t.Errorf("%s: did %q, want %q; counted: %v", name, got, tc.want, counted)
@@ -141,6 +162,28 @@ func TestAClientThatMayBeAStrangerPassesOnOnlyTheVerySameMessage(t *testing.T) {
 				t.Errorf("from %s, with %q added, want judged to be %v", from, more, judged)
 			}
 		}
+	}
+}
+
+func TestAQueueIdThatIsUsedAgainBringsNoMarkUnderAnotherMailName(t *testing.T) {
+	address := serve(t, configFor(finding(client.Spam, "claim")))
+	arrival{client: "192.0.2.7", queueID: "A1", message: plain}.at(t, address)
+	const bounce = "Received: by mx (MailServer) id A1\r\nFrom: ada@relay.example\r\n\r\n"
+	if got := (arrival{daemon: "ACCEPTED", client: "127.0.0.1", queueID: "B2", message: bounce}).at(t, address); got != "accept" {
+		t.Errorf("did %q", got)
+	}
+}
+
+func TestAStrangerBehindANamedGatewayBorrowsNoHeaderByAQueueId(t *testing.T) {
+	node := finding(client.Allowed, "claim")
+	c := configFor(node)
+	c.Scanner.Site.Networks = []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}
+	address := serve(t, c)
+	arrival{daemon: "INBOUND", client: "192.0.2.7", queueID: "A1", message: plain}.at(t, address)
+	node.last.Store(nil)
+	arrival{daemon: "INBOUND", client: "192.0.2.7", queueID: "B2", message: received("mx (Postfix) with ESMTP id A1") + plain + "And more.\r\n"}.at(t, address)
+	if node.last.Load() == nil {
+		t.Error("it was not judged")
 	}
 }
 

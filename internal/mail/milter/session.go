@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -46,6 +47,8 @@ type session struct {
 	config Config
 	pauses *vigil
 	site   *site.Site
+	// caller is the mail server's address.
+	caller netip.Addr
 	// host is the name of the client, and client its address.
 	host, client string
 	// local says that the mail was handed to sendmail, which Postfix shows as a connection from no port on loopback.
@@ -75,15 +78,17 @@ func (s *session) reset() {
 	s.arrival = site.Arrival{}
 }
 
-func (s *session) Connect(host, _ string, port uint16, address string, m protocol.Modifier) (*protocol.Response, error) {
-	program, _, _ := strings.Cut(m.Get(protocol.MacroMTAVersion), " ")
-	s.site.Meet(m.Get(protocol.MacroMTAFQDN), program)
+func (s *session) Connect(host, _ string, port uint16, address string, _ protocol.Modifier) (*protocol.Response, error) {
+	caller, host, _ := strings.Cut(host, " ")
+	s.caller, _ = netip.ParseAddr(caller) // The guard has written it.
 	s.host, s.client, s.local = host, address, port == 0 && net.ParseIP(address).IsLoopback()
 	return protocol.RespContinue, nil
 }
 
 func (s *session) MailFrom(sender, _ string, m protocol.Modifier) (*protocol.Response, error) {
 	s.reset()
+	program, _, _ := strings.Cut(m.Get(protocol.MacroMTAVersion), " ")
+	s.config.Scanner.Meet(s.config.Log, site.Server{Name: m.Get(protocol.MacroMTAFQDN), Program: program, Address: s.caller})
 	s.outgoing = m.Get(protocol.MacroAuthAuthen) != ""
 	s.message.SetClient(s.client)
 	s.message.SetSender(sender)
@@ -158,15 +163,17 @@ func (s *session) EndOfMessage(m protocol.Modifier) (*protocol.Response, error) 
 	s.describeArrival(m)
 	switch earlier, passed := s.site.Passed(s.arrival); {
 	case s.outgoing:
-		return protocol.RespAccept, s.replaceHeaders(m, "")
+		return s.skip(log, m, scan.Own, "")
 	case s.site.Repeats(s.arrival): // This is the end of the server's list of milters.
 		s.confirm(log, s.result)
 		return protocol.RespAccept, nil
+	case passed && s.local && !earlier.Filtered:
+		return s.skip(log, m, scan.Own, earlier.Result)
 	case passed:
 		if earlier.Filtered {
 			s.confirm(log, earlier.Result)
 		}
-		return protocol.RespAccept, s.replaceHeaders(m, earlier.Result)
+		return s.skip(log, m, scan.Passed, earlier.Result)
 	}
 	s.message.SetQueueID(s.arrival.Server, s.arrival.QueueID)
 	s.message.SetPatience(contentTimeout)
@@ -179,7 +186,15 @@ func (s *session) EndOfMessage(m protocol.Modifier) (*protocol.Response, error) 
 	case Defer:
 		return protocol.RejectWithCodeAndReason(451, "4.7.1 "+refusal(result)+"; try again later")
 	}
+	s.site.Note(s.arrival, result.String())
 	return protocol.RespAccept, s.replaceHeaders(m, result.String())
+}
+
+func (s *session) skip(log *slog.Logger, m protocol.Modifier, why scan.Exemption, result string) (*protocol.Response, error) {
+	if s.site.Note(s.arrival, result) {
+		s.config.Scanner.Skip(log, why, s.client)
+	}
+	return protocol.RespAccept, s.replaceHeaders(m, result)
 }
 
 func (s *session) describeArrival(m protocol.Modifier) {
@@ -210,7 +225,7 @@ func (s *session) replaceHeaders(m protocol.Modifier, result string) error {
 	if err := s.removeHeaders(m); err != nil {
 		return err
 	}
-	if s.site.Note(s.arrival, result); result == "" {
+	if result == "" {
 		return nil
 	}
 	if keepsSpace(m) {

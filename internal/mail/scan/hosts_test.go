@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -14,8 +15,8 @@ func TestAReportRecallsTheMiltersNetworks(t *testing.T) {
 	if err := errors.Join(milter.NameNetworks([]netip.Prefix{site}), report.RecallNetworks()); err != nil || !report.Site.Names(site.Addr()) {
 		t.Fatalf("it has %v (%v)", report.Site.Networks, err)
 	}
-	err := errors.Join(os.WriteFile(report.networksFile(), []byte("["), 0o600), report.RecallNetworks())
-	if err == nil || !strings.Contains(err.Error(), report.networksFile()) {
+	err := errors.Join(os.WriteFile(filepath.Join(c.StateDir, networksFile), []byte("["), 0o600), report.RecallNetworks())
+	if err == nil || !strings.Contains(err.Error(), filepath.Join(c.StateDir, networksFile)) {
 		t.Errorf("a damaged file gives %v", err)
 	}
 }

@@ -9,11 +9,13 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"regexp"
 	"strings"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/mailbox"
 	"tallyfold.org/tallyfold/internal/mail/site"
 	"tallyfold.org/tallyfold/internal/node/access"
 )
@@ -37,11 +39,16 @@ const (
 // it, Mail-From the envelope's sender, and Recipients its recipients, with commas between; MTA-Name and Queue-Id say where it is queued.
 // "Altered: yes" says that no signature can vouch for it. The answer is the value for [HeaderName], on one line.
 // POST /accepted takes that line back, once the message is finally accepted. POST /spam takes a message for [Scanner.ReportSpam].
+// POST /own says that the server in MTA-Name has taken a user's message, which it will not show.
 func (s *Scanner) Serve(ctx context.Context, l net.Listener, gate access.Gate, log *slog.Logger) error {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /scan", func(w http.ResponseWriter, r *http.Request) { s.answer(w, r, log) })
 	mux.HandleFunc("POST /accepted", func(w http.ResponseWriter, r *http.Request) { s.takeAcceptance(w, r, log) })
 	mux.HandleFunc("POST /spam", func(w http.ResponseWriter, r *http.Request) { s.takeSpam(w, r, log) })
+	mux.HandleFunc("POST /own", func(_ http.ResponseWriter, r *http.Request) {
+		s.meetCaller(log, r)
+		s.Skip(log, Own, r.Header.Get("Client-IP"))
+	})
 	server := &http.Server{
 		// A web page in the operator's browser can reach loopback too.
 		Handler:        http.NewCrossOriginProtection().Handler(mux),
@@ -74,13 +81,19 @@ func (s *Scanner) answer(w http.ResponseWriter, r *http.Request, log *slog.Logge
 	// A filter that Exim calls gets what Exim got. It is not told the signer, since only Exim knows whether the message is accepted.
 	line, again := s.answers.Get(in.queueID)
 	if in.server != "" && in.queueID != "" && len(in.server)+len(in.queueID) <= maxAddressBytes {
-		line = s.scanOnce(log, in)
+		s.meetCaller(log, r)
+		line = s.scanOnce(log.With("queue_id", in.queueID), in)
 		s.answers.Put(in.queueID, signerField.ReplaceAllString(line, ""))
 	} else if !again {
 		line = s.scanAndLog(log, in)
 	}
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	fmt.Fprintln(w, line)
+}
+
+func (s *Scanner) meetCaller(log *slog.Logger, r *http.Request) {
+	from, _ := netip.ParseAddrPort(r.RemoteAddr) // The port is one of TCP.
+	s.Meet(log, site.Server{Name: r.Header.Get("MTA-Name"), Address: from.Addr()})
 }
 
 var signerField = regexp.MustCompile(`; signer=[^;]*`)
@@ -105,7 +118,9 @@ func (s *Scanner) scanOnce(log *slog.Logger, in *Incoming) string {
 		}
 	}
 	earlier, passed := s.Site.Passed(a)
-	if !passed {
+	if passed {
+		s.Skip(log, Passed, in.client)
+	} else {
 		earlier.Result = s.scanAndLog(log, in)
 	}
 	s.Site.Note(a, earlier.Result)
@@ -132,7 +147,10 @@ var mailboxLine = regexp.MustCompile(`^\x{feff}?(?:From [ \t]*(?:[^\s:].*|\r)?\n
 
 func copyMessage(to io.Writer, message io.Reader) error {
 	const mostLineBytes = 1 << 10
-	ahead := bufio.NewReader(message)
+	ahead, err := mailbox.WithLineFeeds(bufio.NewReader(message))
+	if err != nil {
+		return err
+	}
 	start, err := ahead.Peek(mostLineBytes)
 	if err != nil && err != io.EOF {
 		return err

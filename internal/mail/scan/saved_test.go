@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/site"
 )
 
 // trustingNode knows every sender.
@@ -95,10 +96,33 @@ func TestAFilterThatEximCallsGetsEximsAnswerAndTeachesNothing(t *testing.T) {
 func TestAUsersMailFromANamedHostIsNotReported(t *testing.T) {
 	s := New(configFor(&trustingNode{}))
 	s.Site.Networks = []netip.Prefix{netip.MustParsePrefix("100.64.0.0/29")}
-	for address, want := range map[string]string{"100.64.0.2": client.Uncounted, "100.64.0.9": client.Taken} {
+	s.Site.Meet(site.Server{Name: "mx.b.example", Address: netip.MustParseAddr("100.64.0.2")})
+	const gateway = "100.64.0.1"
+	for address, want := range map[string]string{"100.64.0.2": client.Uncounted, gateway: client.Taken, "100.64.0.9": client.Taken} {
 		hops := "Received: from b (unknown [" + address + "]) by mx.a.example with ESMTP\r\nReceived: by mx.b.example (Postfix, from userid 8) id 2\r\n"
 		if got, err := s.ReportSpam(t.Context(), strings.NewReader(hops+plain)); !strings.HasPrefix(got, want) {
 			t.Errorf("from %s: %q, %v", address, got, err)
 		}
+	}
+}
+
+func TestALocalUsersMailIsNotReportedWhateverPostfixIsCalled(t *testing.T) {
+	s := New(configFor(&trustingNode{}))
+	for _, name := range []string{"Postfix", "MailServer", "Our Mail Server", "Postfix (Debian/GNU)"} {
+		hop := "Received: by mx.a.example (" + name + ", from userid 1000)\r\n\tid 2; Mon\r\n"
+		if got, err := s.ReportSpam(t.Context(), strings.NewReader(hop+plain)); got != client.Uncounted {
+			t.Errorf("under %s: %q, %v", name, got, err)
+		}
+	}
+}
+
+func TestASavedMessageWhoseLinesEndInCRIsScannedAsItCame(t *testing.T) {
+	answer := func(message string) string {
+		w := httptest.NewRecorder()
+		New(configFor(&trustingNode{})).answer(w, httptest.NewRequest("POST", "/scan", strings.NewReader(message)), quiet)
+		return w.Body.String()
+	}
+	if got, want := answer(strings.ReplaceAll(plain, "\r\n", "\r")), answer(plain); got != want || strings.HasPrefix(got, client.Uncounted) {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }

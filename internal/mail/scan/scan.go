@@ -12,6 +12,7 @@ import (
 	"context"
 	"log/slog"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -73,6 +74,9 @@ type Scanner struct {
 	tally  *tally
 	// answers are those that the scan port gave mail servers, by their queue ids.
 	answers site.Recent[string, string]
+	// serversChanged says that a write of the site's servers is waiting for notingServers.
+	serversChanged atomic.Bool
+	notingServers  sync.Mutex
 }
 
 type description struct {

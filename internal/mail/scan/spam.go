@@ -103,7 +103,7 @@ func (s *Scanner) readSpam(message io.Reader, envelope http.Header) (r []client.
 		}
 	}
 	verdict = saved.Verdict()
-	if verdict.Status == "" && saved.Submitted(s.Site.Names) { // Such mail gets no header.
+	if verdict.Status == "" && saved.Submitted(s.Site.Runs) { // Such mail gets no header.
 		verdict = mailbox.Verdict{Status: client.Uncounted, Reason: reasonOwn}
 	}
 	for _, form := range saved.Forms() {

@@ -1,15 +1,16 @@
 // Package site recognises a message that a site has accepted already: one that a content filter hands back, or that one
 // of its MX hosts hands to another. A refusal would bounce it, and its client is no longer the one that delivered it.
 //
-// That is told from the message and its client, so it holds across a restart. Only what was said of it is remembered.
+// That is told from the message, its client and the list of the site's servers, so it holds across a restart.
+// What was said of it is remembered only until then.
 package site
 
 import (
 	"hash/maphash"
 	"net/netip"
 	"regexp"
-	"slices"
 	"strings"
+	"sync"
 
 	"tallyfold.org/tallyfold/client"
 )
@@ -39,7 +40,7 @@ var (
 	greeting     = regexp.MustCompile(`^\s*from\s+\S+`)
 	receivedFrom = regexp.MustCompile(`^\s*from\s+\S+\s+\((?:(\S+)\s+)?\[(?:IPv6:)?([^\]]+)\]`)
 	// Exim has its comments after the protocol, and Postfix before it.
-	receivedBy = regexp.MustCompile(`(?:^|\s)by\s+(\S+)(?:\s+\(([^)]*)\))?(?:\s+with\s+(?:((?i)\w*MTPS?A)\b|[\w-]+))?` +
+	receivedBy = regexp.MustCompile(`(?:^|\s)by\s+(\S+)(?:\s+\(((?:[^()]|\([^()]*\))*)\))?(?:\s+with\s+(?:((?i)\w*MTPS?A)\b|[\w-]+))?` +
 		`(?:\s+\([^)]*\)|\s+tls\s+\S+)*(?:\s+id\s+([\w-]+))?`)
 )
 
@@ -116,27 +117,25 @@ type Site struct {
 	// Networks are those that the operator has said they are in.
 	Networks []netip.Prefix
 
-	// programs has what each server that has connected calls its software, by the server's name.
-	programs Recent[string, string]
 	passages Recent[place, passage]
-}
 
-// Names says whether an address is in those networks.
-func (s *Site) Names(address netip.Addr) bool {
-	return slices.ContainsFunc(s.Networks, func(p netip.Prefix) bool { return p.Bits() > 0 && p.Contains(address) })
+	mu      sync.Mutex
+	servers []Server
 }
-
-// Meet notes a server, and the name of its software.
-func (s *Site) Meet(server, program string) { s.programs.Put(server, program) }
 
 // Note remembers the value of the header that a message was given, or "" for none.
-func (s *Site) Note(a Arrival, result string) {
+// It returns false if it has done so already: a server may show it the message twice.
+func (s *Site) Note(a Arrival, result string) bool {
 	if a.Way == Sendmail {
 		a.Client = ""
 	}
-	if a.QueueID != "" {
-		s.passages.Put(place{a.Server, a.QueueID}, passage{result, a.author(), addressOf(a.Client), a.Body, a.Recipients})
+	if a.QueueID == "" {
+		return true
 	}
+	at, now := place{a.Server, a.QueueID}, passage{result, a.author(), addressOf(a.Client), a.Body, a.Recipients}
+	before, _ := s.passages.Get(at)
+	s.passages.Put(at, now)
+	return now != before
 }
 
 // Repeats says that a message has the header that it was given at this very place.
@@ -155,6 +154,10 @@ type Earlier struct {
 
 // Passed says whether a message is not to be judged: the site has accepted it, or one of its users has sent it.
 func (s *Site) Passed(a Arrival) (Earlier, bool) {
+	// Whoever else brings mail to such a port may be a proxy, and its Received fields a stranger's.
+	if a.Way == Inbound && len(a.hops) > 0 && a.hops[0].server != a.Server && s.Runs(a.hops[0].server, a.Host, addressOf(a.Client)) {
+		a.Way = SMTP
+	}
 	h := s.earlierHop(a.Way, a.Host, addressOf(a.Client), a.hops)
 	if len(a.hops) > 0 && addressOf(a.Client).IsPrivate() { // It may be a host that the operator has not named, or a stranger.
 		if first, remembered := s.recall(a.hops[0]); remembered && first.is(a) {
@@ -164,10 +167,10 @@ func (s *Site) Passed(a Arrival) (Earlier, bool) {
 	first, remembered := s.recall(h)
 	status, _, _ := strings.Cut(first.result, ";")
 	finding := client.Finding{Status: status}
-	// A local user can speak SMTP too. But Postfix may rewrite From on a later pass, and that must shed no score.
-	mayBorrow := addressOf(a.Client).IsLoopback() && !finding.Marked() && !finding.Hinted()
+	// A local user can speak SMTP too, and a stranger through a proxy. But Postfix may rewrite From on a later pass, and that must shed no score.
+	mayBorrow := (addressOf(a.Client).IsLoopback() || a.Way == Inbound) && !finding.Marked() && !finding.Hinted()
 	switch {
-	case remembered && a.Way == Inbound && addressOf(a.Client).IsLoopback() && (first.body != a.Body || h.server == a.Server && !first.is(a)):
+	case remembered && a.Way == Inbound && (first.body != a.Body || h.server == a.Server && !first.is(a)):
 		return Earlier{}, false
 	case h.authenticated && !remembered:
 	case h.queueID == "" && a.Way != Sendmail && a.Way != Accepted:
@@ -182,7 +185,8 @@ func (s *Site) Passed(a Arrival) (Earlier, bool) {
 
 func (s *Site) recall(h hop) (passage, bool) {
 	first, found := s.passages.Get(h.place)
-	if !found || strings.HasPrefix(h.program, "Postfix") && first.client != addressOf(h.client) {
+	// Postfix has its name in a comment, whatever that name is. Exim has none there, and uses no id twice.
+	if !found || h.program != "" && first.client != addressOf(h.client) {
 		return passage{}, false
 	}
 	return first, true
@@ -196,21 +200,16 @@ func addressOf(text string) netip.Addr {
 // earlierHop returns the latest of a message's hops that was within the site, if any. A stranger can write any Received field,
 // and is told queue ids, so none is believed unless the client is within the site too.
 func (s *Site) earlierHop(way Way, host string, client netip.Addr, hops []hop) hop {
-	named := s.Names(client)
-	_, isServer := s.programs.Get(host)
-	trusted := named || isServer && host != "" || way == Accepted
-	if len(hops) == 0 || !trusted && !client.IsLoopback() {
+	within := client.IsLoopback() || s.Names(client) || s.knows(host) || way == Accepted
+	if len(hops) == 0 || !within {
 		return hop{}
 	}
 	h := hops[0]
-	program, ours := s.programs.Get(h.server)
-	ours = ours && h.server != "" && strings.HasPrefix(h.program, program)
+	ours := s.wrote(h)
 	switch _, remembered := s.recall(h); {
 	case remembered:
 		return h
-	case ours && (h.queueID != "" || h.authenticated) && (trusted || way != Inbound):
-		return h
-	case named && !client.IsLoopback() && h.queueID != "": // That host may not have connected since the milter started.
+	case ours && (h.queueID != "" || h.authenticated) && way != Inbound:
 		return h
 	case h.remote || ours: // It is a filter's, or from before the queue. What is below it is its own client's word.
 		if way == Accepted {

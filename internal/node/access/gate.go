@@ -5,6 +5,7 @@ import (
 	"crypto/subtle"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
@@ -42,23 +43,46 @@ type Gate struct {
 	Allowed Networks
 	// Address is where the port listens. Its host is a name that clients may use.
 	Address string
+	// ForPrograms says that the port has no pages, and can have no token.
+	ForPrograms bool
+	// Log, if set, is told of a client that is on the list and is refused. Strangers could fill it.
+	Log *slog.Logger
 }
 
 // Wrap puts the gate before next.
 func (g Gate) Wrap(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch admitted := g.admits(r); {
-		case admitted && g.ownName(r.Host), g.shownToken(r):
+		case admitted && g.ownName(r.Host), g.listedProgram(r), g.shownToken(r):
 			next.ServeHTTP(w, r)
 		case g.Token != "":
 			w.Header().Set("WWW-Authenticate", `Basic realm="tallyfold"`) // So that a browser asks.
 			refuse(w, http.StatusUnauthorized, "this node wants its token: give --token-file or its --dir, or the header Authorization: Bearer TOKEN")
 		case admitted:
-			refuse(w, http.StatusForbidden, fmt.Sprintf("this node does not go by the name %.100q; use its IP address, or give it an api_token_file", r.Host))
+			g.refuseName(w, r)
 		default:
 			refuse(w, http.StatusForbidden, "this node does not serve your address; add it to api_allow_from in node.toml")
 		}
 	})
+}
+
+// listedProgram may call the port by any name. Only a browser can be made to call it by an outsider's.
+func (g Gate) listedProgram(r *http.Request) bool {
+	from, _ := netip.ParseAddrPort(r.RemoteAddr) // No network has the zero address.
+	// A browser sends the first with every POST, and the second with any request. Some let a page change the User-Agent.
+	browser := r.Header["Origin"] != nil || r.Header["Accept-Language"] != nil
+	return g.ForPrograms && g.Allowed.names(from.Addr()) && !browser
+}
+
+func (g Gate) refuseName(w http.ResponseWriter, r *http.Request) {
+	why := fmt.Sprintf("this node does not go by the name %.100q; use its IP address, or give it an api_token_file", r.Host)
+	if g.ForPrograms {
+		why = fmt.Sprintf("this port goes by the name %.100q only for a client in --allow-from that is no browser; use its IP address", r.Host)
+	}
+	if g.Log != nil {
+		g.Log.Warn("refusing a request", "client", r.RemoteAddr, "error", why)
+	}
+	refuse(w, http.StatusForbidden, why)
 }
 
 func (g Gate) admits(r *http.Request) bool {

@@ -2,6 +2,7 @@ package access
 
 import (
 	"encoding/base64"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -61,6 +62,28 @@ func TestReadToken(t *testing.T) {
 		got, err := ReadToken(path)
 		if good && got != token || !good && (err == nil || !strings.Contains(err.Error(), "make one with")) {
 			t.Errorf("%q gave %q, %v", contents, got, err)
+		}
+	}
+}
+
+func TestAPortForProgramsServesAListedOneByAnyName(t *testing.T) {
+	for _, tc := range []struct {
+		from, header string
+		want         int
+	}{
+		{"192.0.2.5:9", "Accept", 200},
+		{"192.0.2.5:9", "Origin", 403},
+		{"192.0.2.5:9", "Accept-Language", 403},
+		{"127.0.0.1:9", "Accept", 403},
+	} {
+		var log strings.Builder
+		gate := Gate{Allowed: Networks{netip.MustParsePrefix("192.0.2.0/24")}, ForPrograms: true, Log: slog.New(slog.NewTextHandler(&log, nil))}
+		r, w := httptest.NewRequest("GET", "http://mx1.relay.example:7403/", nil), httptest.NewRecorder()
+		r.RemoteAddr, r.Header[tc.header] = tc.from, []string{""}
+		gate.Wrap(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})).ServeHTTP(w, r)
+		explained := strings.Contains(w.Body.String(), "--allow-from") && strings.Contains(log.String(), "mx1.relay.example")
+		if w.Code != tc.want || explained != (tc.want == 403) {
+			t.Errorf("%+v: got %d %s, and logged %q", tc, w.Code, w.Body, &log)
 		}
 	}
 }
