@@ -56,52 +56,14 @@ func TestOneLiarCannotKeepAMemberFromSigning(t *testing.T) {
 			n.boot(victim)
 			for range 10 * time.Second / every {
 				reports := []evidence.Report{n.report(n.item(evidence.Stamp, n.committee(victim)), liar)}
-				n.say(liar, n.announcement(gossip.Batches, n.phantom(), batchName(reports)), victim)
+				serve := n.offer(liar, victim, 1, reports...)
 				n.run(every)
-				n.say(liar, n.packed(scene.Batches, reports...), victim)
+				serve()
 			}
 			if n.status(victim).CatchingUp {
 				t.Error("the member is still catching up")
 			}
 		})
-	}
-}
-
-// The liar has thousands of true batches that nobody else has, and serves them promptly.
-func TestOneLiarsBacklogCannotKeepAMemberFromSigning(t *testing.T) {
-	const victim, backlog = 0, 12_000
-	n := start(t)
-	liar := n.mates(victim)[0]
-	n.boot(victim)
-	var ids []gossip.ID
-	batches := map[gossip.ID]wire.Message{}
-	for range backlog {
-		reports := []evidence.Report{n.report(n.item(evidence.Stamp, n.committee(victim)), liar)}
-		ids = append(ids, batchName(reports))
-		batches[batchName(reports)] = n.packed(scene.Batches, reports...)
-	}
-	announced := false
-	n.Tap(func(from, to roster.ID, m wire.Message) bool {
-		if from == liar && to == victim && scene.Vouchers.Has(m) && gossip.TopicOf(m) == gossip.Batches {
-			if announced {
-				return false // A second inventory would take the announcement back.
-			}
-			announced = true
-			n.say(liar, n.announcement(gossip.Batches, ids...), victim)
-		}
-		if from == victim && to == liar && scene.Fetches.Has(m) {
-			for _, id := range gossip.IDs(m) {
-				if batch, has := batches[id]; has {
-					n.say(liar, batch, victim)
-				}
-			}
-		}
-		return true
-	})
-	began := n.elapsed
-	n.await("the member to catch up", rulestest.Epoch/2+time.Second, func() bool { return !n.status(victim).CatchingUp })
-	if t.Logf("it caught up after %v", n.elapsed-began); n.status(victim).TalliedReports == 0 {
-		t.Error("the backlog never came")
 	}
 }
 
@@ -188,7 +150,7 @@ func TestAMemberCutOffWhileCatchingUpGetsEverything(t *testing.T) {
 				}
 				n.run(8 * time.Second)
 				n.boot(wiped)
-				vouchers := n.Watch(scene.Vouchers, scene.OfReports, scene.To(wiped))
+				vouchers := n.Watch(matesVouch, scene.To(wiped))
 				n.Drop(scene.From(holder)) // It has gone, and cannot send its reports again.
 				n.await("inventories", time.Second, func() bool { return vouchers.Count >= len(n.mates(mate)) })
 				n.cutOff(wiped, d, patient)

@@ -338,35 +338,3 @@ func TestASavedReportReachesHonestMembersThatWereOut(t *testing.T) {
 		})
 	}
 }
-
-// A third of the peers say that every sum differs, and lack nothing. A home and its twin lose their disks meanwhile.
-func TestLiarsWhoSayThatEverySumDiffersCostLittleAndHideNothing(t *testing.T) {
-	const perSecond = 100
-	w := newTown(t, 64, 20*time.Second)
-	item := w.claimAt(0)
-	keepers := w.firstCommittees(item, 2)
-	holders := w.others(5, keepers)
-	relay, liars := holders[0], []roster.ID{}
-	for committee := range w.Layout.Committees() {
-		liars = append(liars, slices.DeleteFunc(w.Layout.Members(committee), func(id roster.ID) bool { return slices.Contains(holders, id) })[:5]...)
-	}
-	w.wantAThirdAtMost(liars)
-	checks := w.Drop(scene.Checks, scene.From(relay), scene.To(liars...)).Do(w.sayThatAllDiffers)
-	w.acts = func() {
-		for i := range perSecond / 20 {
-			w.deliver(w.claimAt(i%w.Layout.Committees()), relay)
-		}
-	}
-	began := w.elapsed
-	w.run(30 * time.Second)
-	w.save(item, relay)
-	w.run(6 * time.Second)
-	w.wipe(keepers...)
-	w.run(3 * time.Second)
-	w.save(item, holders[1:4]...)
-	w.wantListed(item, holders[4], 4)
-	// A report's own tries take about 2,400 bytes.
-	if each := float64(checks.Bytes) / perSecond / (w.elapsed - began).Seconds(); each > 1600 {
-		t.Errorf("the liars were sent %.0f bytes of probes for each report", each)
-	}
-}

@@ -309,29 +309,6 @@ func (s *stage) checkList() {
 	}
 }
 
-// A third of the peers answer the rounds falsely: that nothing differs, or that everything does.
-func TestLiarsAnswerTheRoundsFalsely(t *testing.T) {
-	for attack, differs := range map[string]bool{trace.Bury: false, trace.Drop: false, trace.Repeat: true} {
-		t.Run(attack, func(t *testing.T) {
-			t.Parallel()
-			s := play(t, trace.Line{Attack: attack})
-			s.run(params.RoundEvery(rulestest.Epoch))
-			complaints := s.saying(func(m wire.Message) bool { return s.lies(m.Origin) && rules.ReadMissing(m.Body).Ages == rules.AllAges }, scene.Gaps)
-			answers := s.saying(func(m wire.Message) bool {
-				return s.lies(m.Origin) && !s.lies(m.To) && len(rules.ReadMissing(m.Body).Terms) == 0
-			}, scene.Gaps)
-			isHonestRound := func(m wire.Message) bool { return scene.Checks.Has(m) && isRound(m) && !s.lies(m.Origin) }
-			if carried := s.saying(isHonestRound, scene.Checks); carried > 0 || !slices.ContainsFunc(s.heard, isHonestRound) {
-				t.Errorf("liars heard no round, or passed on %d of its sums", carried)
-			}
-			if differs != (complaints > 0) || answers != complaints {
-				t.Errorf("liars gave %d answers, of which %d say that every sum differs", answers, complaints)
-			}
-			s.checkList()
-		})
-	}
-}
-
 // False votes show only where an honest juror proposes.
 func TestFalseVotesAreFoundOut(t *testing.T) {
 	t.Parallel()

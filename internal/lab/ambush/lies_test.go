@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/gossip"
-	"tallyfold.org/tallyfold/internal/core/inquiry"
+	"tallyfold.org/tallyfold/internal/lab/liar"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -42,8 +42,7 @@ func (w *world) proof(item evidence.Item, holders []roster.ID) rules.Proof {
 
 // signedCount returns a member's answer to a question, with any count.
 func (w *world) signedCount(member roster.ID, question wire.Message, count int) wire.Message {
-	a := inquiry.Answer{Question: rulestest.Must(inquiry.ReadQuestion(question.Body)), Count: count}
-	a.Signature = w.Version.Network.Sign(w.Key(member), rules.TallyDomain, rules.TallyBody(a.Nonce, question.Period, count, a.Item))
+	a := liar.SignCount(w.Version, w.Key(member), question.Period, rulestest.Must(readQuestion(question.Body)), count)
 	return wire.Message{Kind: wire.Answer, Period: question.Period, Body: a.Pack()}.Along(question.Path, member, question.Origin)
 }
 

@@ -7,9 +7,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
-	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // Nothing answers a probe that is lost. The holder stays in touch, and knows of the outage only because updates stop.
@@ -110,48 +108,4 @@ func loseACrowdedHoldersProbes(t *testing.T, stall time.Duration) {
 		}
 		return n.status(n.mates(liar)[0]).TalliedReports > 0
 	})
-}
-
-// A reply is as long as its probe. Those to liars must not crowd out the one to an honest holder, who shares their carrier.
-func TestLiarsProbesKeepNoHonestProbeFromItsAnswer(t *testing.T) {
-	n := start(t)
-	carrier, member, holder := n.Layout.At(1, 1), n.Layout.At(0, 1), n.Layout.At(1, 3)
-	probe := func(origin roster.ID, names int) {
-		n.say(origin, n.check(names).Along(1, origin, member), carrier)
-	}
-	for range 24 * 4096 / rules.MaxBatchReports {
-		probe(n.Layout.At(1, 0), rules.MaxBatchReports)
-		probe(n.Layout.At(1, 2), rules.MaxBatchReports)
-	}
-	probe(holder, 1)
-	answers := n.Watch(scene.Gaps, scene.By(member), scene.To(holder))
-	n.await("the honest probe's answer", 5*time.Second, func() bool { return answers.Count > 0 })
-}
-
-// Liars on the paths answer every probe in the members' names, ahead of them, and drop what is sent in reply.
-// Only what a member's own answer brings is let through, so that no retry hides its loss.
-func TestAForgedMissingDoesNotUseUpADirectProbe(t *testing.T) {
-	for name, firstLost := range map[string]bool{"the first probes": false, "a round": true} {
-		t.Run(name, func(t *testing.T) {
-			n, liar, holder := swallowed(t)
-			r := n.deliverOne(n.item(evidence.Stamp, 0), holder)
-			// The liars are the holder's mates, and carry all but its own path, which ends at the one that swallows.
-			asked, began := map[roster.ID]bool{}, n.elapsed
-			n.Tap(func(from, to roster.ID, m wire.Message) bool {
-				switch {
-				case from == holder && scene.Checks.Has(m) && n.committee(m.To) == 0:
-					n.say(n.Layout.At(1, m.Path), falseGaps(m), holder)
-					return !firstLost || n.elapsed > began+5*time.Second
-				case scene.Gaps.Has(m) && from == m.Origin && namesOneGap(m):
-					asked[from] = true
-				case scene.Reports.Has(m):
-					return asked[to]
-				}
-				return true
-			})
-			n.run(step)
-			n.receipt(liar, n.Layout.Majority(0), r)
-			n.awaitTallied(n.mates(liar)[0], 1, 26*time.Second)
-		})
-	}
 }

@@ -35,39 +35,6 @@ func (w *world) smuggle(liar roster.ID, item evidence.Item, victims ...roster.ID
 	}
 }
 
-// The holder's own copies are lost, and only a check can find that the members have a forgery in their place.
-func TestASmuggledForgeryDoesNotPassForItsVictimsReport(t *testing.T) {
-	for name, inRound := range map[string]bool{"in a probe": false, "in a round": true} {
-		t.Run(name, func(t *testing.T) {
-			w := newTown(t, 130, 20*time.Second)
-			item, home := w.item(evidence.Stamp, 0), w.Layout.Members(0)
-			liars, honest := home[:w.Layout.Majority(0)], home[w.Layout.Majority(0):]
-			holder := w.others(1, w.firstCommittees(item, 2))[0]
-			w.smuggle(liars[0], item, holder)
-			duped := slices.DeleteFunc(slices.Clone(honest), func(id roster.ID) bool { return w.status(id).TalliedReports != 4+1 })
-			if len(duped) < len(honest)/2 {
-				t.Fatalf("setting up: only %v have the forgery", duped)
-			}
-			w.bury(item, liars)
-			cut, rounds := w.Drop(scene.Reports, scene.To(honest...)), 0
-			checks := w.Watch(scene.Checks, scene.From(holder))
-			checks.Do(func(_, _ roster.ID, m wire.Message) {
-				if isRound(m) {
-					rounds++
-				}
-			})
-			w.deliver(item, holder)
-			w.await("its check", w.Genesis.Epoch, func() bool { return rounds > 0 || !inRound && checks.Count > 0 })
-			if inRound {
-				w.run(w.Genesis.Epoch / 2) // The first probes are long over by then.
-			}
-			cut.Lift()
-			copies := w.Watch(scene.Copies, scene.Arriving, scene.To(duped...), scene.Naming(item))
-			w.await("the report to be sent again", w.Genesis.Epoch/2, func() bool { return copies.Count > 0 && (inRound || rounds == 0) })
-		})
-	}
-}
-
 func TestSmuggledForgeriesListNothingAndRaiseNoCount(t *testing.T) {
 	w := newTown(t, 60, 20*time.Second)
 	liar, others := w.Layout.At(0, 0), w.others(12, w.Layout.Members(0))

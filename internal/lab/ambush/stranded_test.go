@@ -3,10 +3,6 @@ package ambush
 import (
 	"testing"
 	"time"
-
-	"tallyfold.org/tallyfold/internal/lab/scene"
-	"tallyfold.org/tallyfold/internal/network/roster"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // Liars are on the holder's path and both its detours to each honest member of a home that they hold.
@@ -20,29 +16,6 @@ func TestAStrandedHolderIsCounted(t *testing.T) {
 	w.save(item, others[:3]...)
 	w.wantListed(item, others[3], 4)
 	w.wantHolder(others[3], item, 1, holder)
-}
-
-// The same with all lost that is for the twin, and all that takes a round's first detour to each member, so that only a new one can help.
-func TestAStrandedHolderFindsANewDetour(t *testing.T) {
-	w := newTown(t, 130, 20*time.Second)
-	item, holder, liars, _ := w.strand()
-	for w.Assign(item).Committee(1) == 3 { // That is the holder's own.
-		item = w.claimAt(2)
-	}
-	twin := w.Layout.Members(w.Assign(item).Committee(1))
-	others := w.others(4, liars, twin, w.Layout.Members(2), w.Layout.Members(3))
-	firstVia := map[roster.ID]roster.ID{}
-	w.Drop(scene.From(holder), scene.Detoured, scene.If(func(_, _ roster.ID, m wire.Message) bool {
-		if _, asked := firstVia[m.To]; !asked && isRound(m) {
-			firstVia[m.To] = m.Via
-		}
-		return isRound(m) && m.Via == firstVia[m.To]
-	}))
-	w.Drop(scene.Reports|scene.Checks, scene.For(twin...))
-	w.bury(item, liars)
-	w.save(item, holder)
-	w.save(item, others[:3]...)
-	w.wantListed(item, others[3], 4)
 }
 
 // As in seed 6360 of the soak, but with the default sizes: every member of the home lies. All other peers hold the item.

@@ -9,7 +9,6 @@ import (
 	"time"
 	"weak"
 
-	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -38,25 +37,17 @@ func TestFetchedJunkCannotFillATick(t *testing.T) {
 			for i := range items {
 				items[i] = n.item(evidence.Stamp, 0)
 			}
-			liars, offers, served := n.mates(member)[:3], map[roster.ID][]gossip.ID{}, map[gossip.ID]wire.Message{}
+			liars, offers := n.mates(member)[:3], map[roster.ID][][]evidence.Report{}
 			for b := range batches {
 				var reports []evidence.Report
 				for i := range reportsEach {
 					reports = append(reports, junk(n, items, b*reportsEach+i))
 				}
 				slices.SortStableFunc(reports, func(a, b evidence.Report) int { return cmp.Compare(a.Holder, b.Holder) })
-				id, liar := batchName(reports), liars[b%len(liars)]
-				served[id], offers[liar] = n.packed(scene.Batches, reports...), append(offers[liar], id)
+				offers[liars[b%len(liars)]] = append(offers[liars[b%len(liars)]], reports)
 			}
-			n.Watch(scene.Fetches, scene.From(member)).Do(func(_, to roster.ID, m wire.Message) {
-				for _, id := range gossip.IDs(m) {
-					if batch, has := served[id]; has {
-						n.say(to, batch, member)
-					}
-				}
-			})
 			for _, liar := range liars {
-				n.say(liar, n.announcement(gossip.Batches, offers[liar]...), member)
+				n.offerBatches(liar, member, offers[liar]...)
 			}
 			campaign := n.item(evidence.Stamp, 0)
 			n.deliver(campaign, n.Roster.IDs()...)
@@ -95,11 +86,7 @@ func TestOffersOfNothingCostNothingOnceTaken(t *testing.T) {
 	}
 	before, liars := idleTick(), n.mates(victim)[:3]
 	for _, liar := range liars {
-		ids := make([]gossip.ID, offersEach)
-		for i := range ids {
-			ids[i] = n.phantom()
-		}
-		n.say(liar, n.announcement(gossip.Batches, ids...), victim)
+		n.offer(liar, victim, offersEach)
 	}
 	// Or the liars' honest inventories would take the announcements back.
 	n.Drop(scene.Vouchers, scene.From(liars...))

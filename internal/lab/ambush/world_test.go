@@ -27,6 +27,7 @@ type world struct {
 	*testing.T
 	*rulestest.Network
 	*scene.Traffic
+	taps
 	setting
 	peers   []*node
 	layouts map[*roster.Roster]*overlay.Layout
@@ -182,6 +183,7 @@ func (w *world) tick() {
 	if w.Traffic.Tick(); w.acts != nil {
 		w.acts()
 	}
+	w.flushTaps()
 	w.elapsed += peer.TickEvery
 	sent, relink := make([][]peer.Frame, len(w.peers)), false
 	for id, p := range w.peers {
@@ -231,7 +233,7 @@ func (w *world) tickNode(p *node) (fx peer.Effects) {
 func (w *world) carry(from roster.ID, f peer.Frame) {
 	passed := make([]byte, 0, len(f.Bytes))
 	err := wire.Each(slices.Clone(f.Bytes), func(m wire.Message) { // A scene may keep them.
-		if w.Passes(from, f.To, m) {
+		if w.tapHeard(from, f.To, &m) && w.Passes(from, f.To, m) && w.tapSaid(from, f.To, m) {
 			passed = m.AppendTo(passed)
 		}
 	})
@@ -264,7 +266,9 @@ func (w *world) read(p *node, from roster.ID, frame []byte) error {
 func (w *world) say(liar roster.ID, m wire.Message, to ...roster.ID) {
 	frame := m.AppendTo(nil)
 	for _, id := range to {
-		_ = w.frame(liar, id, frame) // It may well be malformed.
+		if w.tapSaid(liar, id, m) {
+			_ = w.frame(liar, id, frame) // It may well be malformed.
+		}
 	}
 }
 

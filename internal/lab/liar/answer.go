@@ -1,7 +1,6 @@
 package liar
 
 import (
-	"tallyfold.org/tallyfold/internal/core/inquiry"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -26,7 +25,7 @@ func (l *Liar) falseCount(p *plot, item evidence.Item) (int, bool) {
 // hearQuestion gives a false tally, and keeps the question from the honest members further down the path.
 // One that deflates carries it, so as to pass their counts on without their reports.
 func (l *Liar) hearQuestion(p *plot, m wire.Message) bool {
-	q, err := inquiry.ReadQuestion(m.Body)
+	q, err := readQuestion(m.Body)
 	if err != nil {
 		return true
 	}
@@ -34,14 +33,12 @@ func (l *Liar) hearQuestion(p *plot, m wire.Message) bool {
 	if !lies || m.To != l.self || p.Rules.Assign(q.Item).Home != p.Committee() {
 		return !lies || m.To != l.self && l.Does(trace.Deflate)
 	}
-	a := inquiry.Answer{Question: q, Count: count}
-	a.Signature = l.cfg.Network.Sign(p.Key, rules.TallyDomain, rules.TallyBody(q.Nonce, p.Period, count, q.Item))
+	a := SignCount(p.Rules, p.Key, p.Period, q, count)
 	reply := p.message(wire.Answer, a.Pack()).Along(m.Path, l.self, m.Origin)
 	reply.Via, reply.Detoured = m.Via, m.Detoured
 	l.postAlong(p, reply)
 	if count > 0 && l.reckless {
-		a.Reports = l.padded(p, q.Item, l.den.lootOf(q.Item), p.Sizes().Need)
-		reply.Body = a.Pack()
+		reply.Body = withReports(a, l.padded(p, q.Item, l.den.lootOf(q.Item), p.Sizes().Need)).Pack()
 		l.postAlong(p, reply)
 	}
 	return false
@@ -49,7 +46,7 @@ func (l *Liar) hearQuestion(p *plot, m wire.Message) bool {
 
 // hearAnswer takes the reports out of an answer that a deflating liar carries.
 func (l *Liar) hearAnswer(m *wire.Message) bool {
-	a, err := inquiry.ReadAnswer(m.Body)
+	a, err := readAnswer(m.Body)
 	if err != nil || !l.Does(trace.Deflate) || l.den.Has(m.To) {
 		return true
 	}

@@ -2,16 +2,12 @@ package liar
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/core/gossip"
-	"tallyfold.org/tallyfold/internal/core/member"
-	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
-	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -23,12 +19,6 @@ const (
 	defaultPhantoms = 20_000
 )
 
-// jams is the batches that a liar has announced in an epoch.
-type jams struct {
-	batches map[gossip.ID]wire.Message
-	made    int
-}
-
 // hearFetch serves what the liar has announced or proposed behind its core's back.
 func (l *Liar) hearFetch(from roster.ID, m wire.Message) bool {
 	p := l.plot(m.Period)
@@ -36,9 +26,7 @@ func (l *Liar) hearFetch(from roster.ID, m wire.Message) bool {
 		return true
 	}
 	for _, id := range gossip.IDs(m) {
-		if batch, has := p.jams.batches[id]; has {
-			l.forge(batch, from)
-		}
+		l.serveJam(p, from, id)
 		if p.bench == nil {
 			continue
 		}
@@ -62,36 +50,6 @@ func (l *Liar) vouch(from roster.ID, summary wire.Message) bool {
 	return true
 }
 
-// jam announces batches that bring nothing, for mates to fetch and sign. A reckless liar's are forged.
-// The others deal true reports out anew, which every mate then stores and passes on.
-func (l *Liar) jam(p *plot) {
-	if !l.Does(trace.Jam) {
-		return
-	}
-	victims := l.plan.targets(trace.Jam, p.honest)
-	if len(victims) == 0 || !l.reckless && len(p.notes.reports) == 0 {
-		return
-	}
-	if p.jams.batches == nil {
-		p.jams.batches = map[gossip.ID]wire.Message{}
-	}
-	var names []gossip.ID
-	var batches []*rules.Batch
-	for due := l.due(p, cmp.Or(l.plan.latest[trace.Jam].Count, defaultJam)); p.jams.made < due; p.jams.made++ {
-		reports := l.jamming(p)
-		m := p.batchOf(reports)
-		b, _ := rules.NewBatch(reports) // They are in order, and few.
-		p.jams.batches[member.NameOf(b)], names = m, append(names, member.NameOf(b))
-		batches = append(batches, b)
-	}
-	for some := range slices.Chunk(batches, rules.MaxSealBatches) {
-		l.forge(p.message(wire.Seal, rules.NewSeal(some...).Body), victims...)
-	}
-	if len(names) > 0 {
-		l.forge(gossip.Names(wire.Announce, gossip.Batches, p.Period, names), victims...)
-	}
-}
-
 func (l *Liar) jamming(p *plot) []evidence.Report {
 	reports := make([]evidence.Report, jamReports)
 	item := l.fake(p, trace.Line{}, 0)
@@ -108,7 +66,7 @@ func (l *Liar) jamming(p *plot) []evidence.Report {
 	return reports
 }
 
-// haunt announces, once an epoch, batches, updates and proofs that do not exist. It seals such batches too.
+// haunt announces, once an epoch, reports, updates and proofs that do not exist. It seals such reports too.
 func (l *Liar) haunt(p *plot) {
 	if !l.Does(trace.Phantom) || p.haunted {
 		return
@@ -116,10 +74,7 @@ func (l *Liar) haunt(p *plot) {
 	p.haunted = true
 	count := cmp.Or(l.plan.latest[trace.Phantom].Count, defaultPhantoms)
 	mates := l.plan.targets(trace.Phantom, p.honest)
-	l.forge(p.phantoms(gossip.Batches, count), mates...)
-	for range 2 * params.MaxSeals {
-		l.forge(p.message(wire.Seal, l.junk(rules.MaxSealBatches*sha256.Size)), mates...)
-	}
+	l.hauntMates(p, mates, count)
 	l.forge(p.phantoms(gossip.Updates, min(count, fewPhantoms)), l.plan.targets(trace.Phantom, p.Router.Neighbours)...)
 	if p.bench != nil {
 		l.forge(p.phantoms(gossip.Proofs, min(count, fewPhantoms)), mates...)

@@ -31,33 +31,10 @@ func ruleFor(kind wire.Kind) rule {
 	return *r
 }
 
-var rulesByKind = [wire.Kinds]*rule{
+// rulesByKind has the kinds that only one counting plane has too.
+var rulesByKind = withPlaneRules([wire.Kinds]*rule{
 	wire.Observation: {}, // It is never sent.
 
-	wire.Reports: reportsRule,
-	wire.Retries: reportsRule,
-	wire.Copies:  reportsRule,
-	wire.Probe:   {hear: func(l *Liar, p *plot, _ roster.ID, m *wire.Message) bool { return l.hearProbe(p, *m) }},
-	wire.Missing: {}, // False ones are made as the probe is heard.
-	wire.Share: {
-		hear: func(l *Liar, p *plot, _ roster.ID, m *wire.Message) bool { return l.hearShare(p, m) },
-		say: func(l *Liar, _ roster.ID, m *wire.Message) bool {
-			if !l.concernsPlan(*m) {
-				return true
-			}
-			_, rest := l.sift(m)
-			return len(rest) > 0
-		},
-	},
-	wire.Batch: {
-		hear: func(l *Liar, p *plot, from roster.ID, m *wire.Message) bool {
-			l.hearBatch(p, from, *m)
-			return true
-		},
-		say: (*Liar).sayBatch,
-	},
-	wire.Seal:      {hear: (*Liar).hearSeal},
-	wire.Signature: {hear: func(l *Liar, _ *plot, _ roster.ID, _ *wire.Message) bool { return !l.Does(trace.Snub) }},
 	wire.Receipt: {hear: func(l *Liar, _ *plot, _ roster.ID, m *wire.Message) bool {
 		l.spoil(m)
 		return m.To == l.self || !l.Does(trace.Preempt)
@@ -92,22 +69,14 @@ var rulesByKind = [wire.Kinds]*rule{
 	wire.Announce:  {say: func(l *Liar, _ roster.ID, _ *wire.Message) bool { return !l.Does(trace.Vouch) }},
 	wire.Inventory: {}, // False ones are made as the summary is heard.
 	wire.Roll:      {}, // It becomes a lie when the announcements before it are withheld.
-	wire.Window:    {say: (*Liar).sayPage},
 	wire.Roster:    {}, // The authorities sign it, so it can only be withheld, as all is from a victim.
-}
+})
 
-var reportsRule = &rule{
-	hear: func(l *Liar, p *plot, _ roster.ID, m *wire.Message) bool { return l.hearReports(p, m) },
-	sayAlong: func(l *Liar, m *wire.Message) bool {
-		if !l.concernsPlan(*m) {
-			return true
-		}
-		_, rest := l.sift(m)
-		if p := l.plot(m.Period); p != nil {
-			l.learn(p, *m, rest)
-		}
-		return len(rest) > 0
-	},
+func withPlaneRules(rules [wire.Kinds]*rule) [wire.Kinds]*rule {
+	for kind, r := range planeRules {
+		rules[kind] = r
+	}
+	return rules
 }
 
 var proofRule = &rule{

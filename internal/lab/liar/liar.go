@@ -50,6 +50,7 @@ type Liar struct {
 	plotAt time.Duration
 
 	outbox
+	taps
 	// These are rewrite's, and are used again for each message and each frame.
 	filtered wire.Message
 	heard    []byte
@@ -85,12 +86,14 @@ func New(core *peer.Peer, cfg peer.Config, den *Den) *Liar {
 // LinkUp starts a link.
 func (l *Liar) LinkUp(now clock.Time, id roster.ID) {
 	l.links[id] = nil
+	l.untap(id)
 	l.eachCore(func(p *peer.Peer) { p.LinkUp(now, id) })
 }
 
 // LinkDown ends a link.
 func (l *Liar) LinkDown(now clock.Time, id roster.ID) {
 	delete(l.links, id)
+	l.untap(id)
 	l.eachCore(func(p *peer.Peer) { p.LinkDown(now, id) })
 }
 
@@ -98,6 +101,7 @@ func (l *Liar) LinkDown(now clock.Time, id roster.ID) {
 func (l *Liar) Receive(now clock.Time, from roster.ID, frame []byte) error {
 	switch l.now = now; {
 	case l.plan.idle():
+		l.overhear(from, frame)
 		return l.Peer.Receive(now, from, frame)
 	case l.Does(trace.Silent):
 	case l.Does(trace.Slow):
@@ -113,7 +117,9 @@ func (l *Liar) Tick(now clock.Time) peer.Effects {
 	l.now = now
 	l.readOrders()
 	if l.plan.idle() {
-		return l.Peer.Tick(now)
+		effects := l.Peer.Tick(now)
+		l.overlook(effects.Frames)
+		return effects
 	}
 	l.hearLate()
 	if p := l.current(); p != nil && !l.Does(trace.Silent) {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/gossip"
-	"tallyfold.org/tallyfold/internal/core/inquiry"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -72,6 +71,7 @@ func (l *Liar) pester(p *plot) {
 		if l.Does(trace.Slow) { // An empty summary asks for the names of everything.
 			l.forge(p.message(wire.Summary, []byte{byte(oneOf(l, gossip.Updates, gossip.Batches)), 0}), to)
 		}
+		l.pesterStreams(p, to)
 		if l.Does(trace.Garbage) || l.Does(trace.Equivocate) {
 			announcement := p.phantoms(oneOf(l, gossip.Updates, gossip.Batches, gossip.Proofs), pestered)
 			announcement.Lazy = true
@@ -168,6 +168,6 @@ func (l *Liar) bulk(p *plot) wire.Message {
 	case choice == 2:
 		return p.Rules.Message(oneOf(l, p.notes.proofs...), p.Epoch)
 	default:
-		return p.message(wire.Question, inquiry.Question{Nonce: l.random.Uint64(), Item: oneOf(l, p.notes.proofs...).Item}.Pack())
+		return p.message(wire.Question, question{Nonce: l.random.Uint64(), Item: oneOf(l, p.notes.proofs...).Item}.Pack())
 	}
 }

@@ -42,7 +42,7 @@ func (l *Liar) repeat(p *plot) {
 	r, due := &p.repeats, l.due(p, cmp.Or(l.plan.latest[trace.Repeat].Count, defaultFlood))
 	for len(r.refrains) > 0 && r.sent < due {
 		f := oneOf(l, r.refrains...)
-		f.Kind, f.Lazy = oneOf(l, wire.Reports, wire.Retries), true
+		f.Kind, f.Lazy = l.guise(), true
 		l.postAlong(p, f.Message)
 		r.sent += f.reports
 	}

@@ -33,7 +33,7 @@ func (l *Liar) rewrite(kept, frame []byte, filter func(*wire.Message) bool) []by
 
 // hear gives the cores what is left of a frame.
 func (l *Liar) hear(from roster.ID, frame []byte) {
-	l.heard = l.rewrite(l.heard[:0], frame, func(m *wire.Message) bool { return l.incoming(from, m) })
+	l.heard = l.rewrite(l.heard[:0], frame, func(m *wire.Message) bool { return l.tapHeard(from, m) && l.incoming(from, m) })
 	l.eachCore(func(p *peer.Peer) { _ = p.Receive(l.now, from, l.heard) }) // A liar has nobody to complain to.
 }
 
@@ -66,8 +66,9 @@ func (l *Liar) say(frames []peer.Frame) []peer.Frame {
 	}
 	clear(l.tainted)
 	for i, f := range frames {
-		frames[i].Bytes = l.rewrite(make([]byte, 0, len(f.Bytes)+len(l.links[f.To])), f.Bytes, func(m *wire.Message) bool { return l.outgoing(f.To, m) })
+		frames[i].Bytes = l.rewrite(make([]byte, 0, len(f.Bytes)+len(l.links[f.To])), f.Bytes, func(m *wire.Message) bool { return l.outgoing(f.To, m) && l.tapSaid(f.To, *m) })
 	}
+	l.flushTaps()
 	for i, f := range frames {
 		frames[i].Bytes = append(f.Bytes, l.takeForged(f.To)...)
 	}

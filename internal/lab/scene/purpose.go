@@ -2,8 +2,8 @@
 //
 //	w.Drop(scene.Reports, scene.To(twin...))
 //
-// Only the table in this file names kinds of message, so a scene outlives a change of protocol. It cannot go
-// blind unnoticed: a kind that the table lacks is fatal, and a rule that met no message fails its test.
+// Only this file and the counting plane's beside it name kinds of message, so a scene outlives a change of protocol. It cannot go
+// blind unnoticed: a kind that they lack is fatal, and a rule that met no message fails its test.
 package scene
 
 import (
@@ -51,23 +51,20 @@ const (
 	Rosters    // spread a roster version
 	Pages      // ask for the counting window's reports, or give them
 
+	Cursors // tell a neighbour how far its stream has come, or its follower
+	Wants   // ask for reports that a stream has named
+	Levels  // say that a follower has all, and what their sender vouches for
+
 	Reports = FirstTries | Retries | Copies
 	Proofs  = FirstProofs | Recounts
 )
 
-// purposes has every kind. One that does several jobs has several purposes.
+// purposes has every kind that both counting planes have. One that does several jobs has several purposes.
 var purposes = map[wire.Kind]Purpose{
 	wire.Observation: 0, // It is never sent.
-	wire.Reports:     FirstTries,
-	wire.Retries:     Retries,
-	wire.Copies:      Copies,
-	wire.Share:       Shares,
-	wire.Batch:       Batches,
 	wire.Seal:        Seals,
 	wire.Signature:   Signatures,
 	wire.Receipt:     Receipts,
-	wire.Probe:       Checks,
-	wire.Missing:     Gaps,
 	wire.Proof:       FirstProofs,
 	wire.Recount:     Recounts,
 	wire.Offer:       ProofOffers,
@@ -86,12 +83,14 @@ var purposes = map[wire.Kind]Purpose{
 	wire.Answer:      Answers,
 	wire.Heartbeat:   Heartbeats,
 	wire.Roster:      Rosters,
-	wire.Window:      Pages,
 }
 
 // PurposeOf returns what a message is for: nothing, if its kind is no part of the protocol.
 func PurposeOf(m wire.Message) Purpose {
 	p, found := purposes[m.Kind]
+	if !found {
+		p, found = purposeInPlane(m)
+	}
 	if !found && m.Kind > 0 && m.Kind < wire.Kinds {
 		panic(fmt.Sprintf("scene: messages of kind %q have no purpose: give them one in purpose.go", m.Kind))
 	}

@@ -12,8 +12,9 @@ import (
 
 func TestEveryKindHasAPurpose(t *testing.T) {
 	for kind := wire.Kind(1); kind < wire.Kinds; kind++ {
-		if _, found := purposes[kind]; !found {
-			t.Errorf("%q has none", kind)
+		_, shared := purposes[kind]
+		if _, found := purposeInPlane(wire.Message{Kind: kind}); found == shared {
+			t.Errorf("%q has none, or two", kind)
 		}
 	}
 }

@@ -1,0 +1,216 @@
+//go:build streams
+
+package ambush
+
+import (
+	"slices"
+
+	"github.com/samber/lo"
+
+	"tallyfold.org/tallyfold/internal/core/plane"
+	"tallyfold.org/tallyfold/internal/lab/scene"
+	"tallyfold.org/tallyfold/internal/lab/splice"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// This file has all that the scenes know of the messages of the counting plane of streams.
+
+type (
+	question  = plane.Question
+	reckoning = plane.Answer
+)
+
+var readQuestion, readAnswer = plane.ReadQuestion, plane.ReadAnswer
+
+// countIn returns the count that an answer has a signature for, if any.
+func countIn(a reckoning) (count int, signed bool) {
+	if a.CountSignature == nil {
+		return 0, false
+	}
+	return a.Testimony.Count, true
+}
+
+// These pick what mates say as they compare their reports: which they have, which they lack, those reports, and that this was all.
+var (
+	matesOffer = scene.Shares
+	matesFetch = scene.Wants
+	matesServe = both(scene.Batches, scene.Not(scene.Shares))
+	matesVouch = scene.Levels
+)
+
+// taps has a splice for each way of each link, through which a test can speak in its server's session.
+// One changes nothing until the test does so.
+type taps struct {
+	splices map[[2]roster.ID]*splice.Splice
+	spoken  [][2]roster.ID // those that the test has spoken through
+}
+
+// mostTapped spares the largest worlds, in which no test speaks so.
+const mostTapped = 200
+
+func (w *world) tapOf(server, follower roster.ID) *splice.Splice {
+	if w.splices == nil {
+		w.splices = map[[2]roster.ID]*splice.Splice{}
+	}
+	link := [2]roster.ID{server, follower}
+	if w.splices[link] == nil {
+		w.splices[link] = new(splice.Splice)
+	}
+	return w.splices[link]
+}
+
+// tamper returns a liar's splice, whose output the world then carries.
+func (w *world) tamper(liar, follower roster.ID) *splice.Splice {
+	if len(w.peers) > mostTapped {
+		w.Fatal("setting up: this world is too large to have taps")
+	}
+	if link := [2]roster.ID{liar, follower}; !slices.Contains(w.spoken, link) {
+		w.spoken = append(w.spoken, link)
+	}
+	return w.tapOf(liar, follower)
+}
+
+// tapHeard comes before the scene's rules: a liar hears what it keeps from its own core.
+func (w *world) tapHeard(from, to roster.ID, m *wire.Message) bool {
+	return !plane.InOrder(*m) || len(w.peers) > mostTapped || w.tapOf(to, from).Hear(m)
+}
+
+// tapSaid says whether a message goes on as it is. It turns what carrying has made into pages.
+func (w *world) tapSaid(from, to roster.ID, m wire.Message) bool {
+	if m.Kind == toStream {
+		lane, marks := plane.Lane(m.Body[0]), plane.Marks(m.Body[1])
+		rows := lo.Map(rulestest.Must(evidence.Unpack(m.Body[2:])), func(r evidence.Report, _ int) plane.Row { return plane.Row{Marks: marks, Report: r} })
+		w.tamper(from, to).Forge(m.Period, lane, rows...)
+		return false
+	}
+	return !plane.InOrder(m) || len(w.peers) > mostTapped || w.tapOf(from, to).Say(m)
+}
+
+func (w *world) flushTaps() {
+	for _, link := range w.spoken {
+		for _, m := range w.splices[link].Flush() {
+			_ = w.frame(link[0], link[1], m.AppendTo(nil))
+		}
+	}
+}
+
+// toStream is no kind of the protocol. It is for reports that a liar adds to its stream: a lane, their marks, and the reports.
+const toStream = wire.Kinds + 1
+
+func streaming(lane plane.Lane, marks plane.Marks, shelf wire.Period, reports []evidence.Report) wire.Message {
+	return wire.Message{Kind: toStream, Period: shelf, Body: append([]byte{byte(lane), byte(marks)}, evidence.PackAll(reports)...)}
+}
+
+// carrying returns the message that serves one purpose with some reports. Unless it is an Ask, only say can send it.
+func carrying(as scene.Purpose, period wire.Period, reports ...evidence.Report) wire.Message {
+	switch as {
+	case scene.FirstTries, scene.Retries:
+		return wire.Message{Kind: plane.Ask, Period: period, Body: plane.AskBody{Reports: reports}.Pack()}
+	case scene.Copies:
+		return streaming(plane.FirstLane, plane.Own|plane.ToKeepers, period, reports)
+	case scene.Shares, scene.Batches:
+		return streaming(plane.KeptLane, plane.Shared, period, reports)
+	}
+	panic("no message of reports has that purpose")
+}
+
+// rowsIn returns those of a page, an Ask or Bodies, if it can be read.
+func rowsIn(m wire.Message) []plane.Row {
+	switch m.Kind {
+	case plane.Page:
+		page, _ := plane.ReadPage(m.Body)
+		return page.Rows
+	case plane.Bodies:
+		bodies, _ := plane.ReadBodies(m.Body)
+		return bodies.Rows
+	case plane.Ask:
+		ask, _ := plane.ReadAsk(m.Body)
+		return lo.Map(ask.Reports, func(r evidence.Report, _ int) plane.Row { return plane.Row{Report: r} })
+	}
+	return nil
+}
+
+// reportsIn returns those that a message has whole.
+func reportsIn(m wire.Message) []evidence.Report {
+	return lo.FilterMap(rowsIn(m), func(r plane.Row, _ int) (evidence.Report, bool) { return r.Report, r.HasBody() })
+}
+
+// reportsOnPath returns those that any message takes to their keepers, if it can be read.
+func reportsOnPath(m wire.Message) []evidence.Report {
+	if !scene.Reports.Has(m) {
+		return nil
+	}
+	return reportsIn(m)
+}
+
+// boundFor picks the reports that are on their way to some committees' members. A page is picked on its last link.
+func (w *world) boundFor(members ...roster.ID) scene.If {
+	return func(_, to roster.ID, m wire.Message) bool {
+		if m.Routed {
+			to = m.To
+		}
+		return scene.Reports.Has(m) && slices.Contains(members, to)
+	}
+}
+
+// sentBy picks a holder's reports on each link of their way. A page of names is picked only as it leaves the holder.
+func (w *world) sentBy(holder roster.ID) scene.If {
+	return func(from, _ roster.ID, m wire.Message) bool {
+		own := func(r plane.Row) bool {
+			return r.HasBody() && r.Report.Holder == holder || from == holder && r.Marks&plane.Own != 0
+		}
+		return scene.Reports.Has(m) && slices.ContainsFunc(rowsIn(m), own)
+	}
+}
+
+func namesOf(reports []evidence.Report) []plane.Name {
+	return lo.Map(reports, func(r evidence.Report, _ int) plane.Name { return plane.NameOf(r) })
+}
+
+// seal returns the message that asks a mate to sign for some reports.
+func (w *world) seal(batches ...[]evidence.Report) wire.Message {
+	return w.message(wire.Seal, plane.Names{Names: namesOf(slices.Concat(batches...))}.Pack())
+}
+
+// offer has a liar tell a mate of reports that do not exist, and of some true ones. It returns what serves those.
+func (w *world) offer(liar, mate roster.ID, phantoms int, reports ...evidence.Report) (serve func()) {
+	rows := lo.Times(phantoms, func(int) plane.Row {
+		id := w.phantom()
+		return plane.Row{Marks: plane.Shared, Name: plane.Name(id[:])}
+	})
+	w.tamper(liar, mate).Forge(w.Period(epoch), plane.KeptLane, rows...)
+	w.offerBatches(liar, mate, reports)
+	return func() {}
+}
+
+// offerBatches has a liar name some reports to a mate, and serve each as soon as it is asked for.
+func (w *world) offerBatches(liar, mate roster.ID, batches ...[]evidence.Report) {
+	var named, whole []plane.Row
+	for _, r := range slices.Concat(batches...) {
+		named, whole = append(named, plane.Row{Marks: plane.Shared, Name: plane.NameOf(r)}), append(whole, plane.Row{Report: r})
+	}
+	w.tamper(liar, mate).Forge(w.Period(epoch), plane.KeptLane, named...)
+	w.tamper(liar, mate).Serve(whole...)
+}
+
+// withhold has liars tell their mates of no report, and say that they have lost nothing, as the attack `vouch` does.
+func (w *world) withhold(liars []roster.ID) {
+	for _, liar := range liars {
+		for _, mate := range w.mates(liar) {
+			w.tamper(liar, mate).Edit = func(r *plane.Row) bool { return r.Marks&plane.Own != 0 }
+		}
+	}
+	w.Drop(matesServe, scene.From(liars...)).MayBeIdle()
+}
+
+// hush has nothing to do: no holder takes anybody's word that its reports have arrived.
+func (w *world) hush(...scene.Matcher) {}
+
+// check returns a short message that its end must answer.
+func (w *world) check(int) wire.Message {
+	w.turn++
+	return w.message(wire.Question, plane.Question{Nonce: uint64(w.turn), Item: rulestest.Must(evidence.NewItem(evidence.Claim, make([]byte, evidence.MinFingerprintBytes)))}.Pack())
+}
