@@ -6,11 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/core/inquiry"
 	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/lab/liar"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
-	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -33,9 +32,7 @@ func TestAThirdOfACommitteeCannotSetATallysCount(t *testing.T) {
 		if !scene.Answers.Has(m) || !a.lies(m.Origin) || from != m.Origin {
 			return true
 		}
-		answer := inquiry.Answer{Question: rulestest.Must(inquiry.ReadAnswer(m.Body)).Question, Count: lie}
-		answer.Signature = a.Network.Network.Sign(a.Key(from), rules.TallyDomain, rules.TallyBody(answer.Nonce, m.Period, lie, item))
-		m.Body = answer.Pack()
+		m.Body = liar.SignCount(a.Version, a.Key(from), m.Period, rulestest.Must(readAnswer(m.Body)).Question, lie).Pack()
 		a.say(from, m, to)
 		return false
 	})
@@ -78,9 +75,8 @@ func TestALyingThirdCannotChooseATallysCount(t *testing.T) {
 			nonce := rulestest.Must(p.AskTally(n.now(asker), item, epoch))
 			for _, liar := range liars {
 				place, _ := n.Layout.Place(liar)
-				a := inquiry.Answer{Question: inquiry.Question{Nonce: nonce, Item: item}, Count: tc.lie}
-				a.Signature = n.Network.Network.Sign(n.Key(liar), rules.TallyDomain, rules.TallyBody(nonce, n.Period(epoch), tc.lie, item))
-				n.say(liar, n.message(wire.Answer, a.Pack()).Along(place.Seat, liar, asker), asker)
+				asked := n.message(wire.Question, question{Nonce: nonce, Item: item}.Pack()).Along(place.Seat, asker, liar)
+				n.say(liar, n.signedCount(liar, asked, tc.lie), asker)
 			}
 			n.await("the tally", 5*time.Second, func() bool { return len(p.tallies) > 0 })
 			if got := p.tallies[0]; got.Majority != (tc.lie == 0) || got.Count != len(holders) {
@@ -216,7 +212,7 @@ func TestATallyHasAReportThatOnlyAnUnreachableFallbackSaved(t *testing.T) {
 	item := w.claimAt(0)
 	twin := w.Layout.Members(w.Assign(item).Committee(1))
 	holder, asker := twin[0], w.others(1, twin)[0]
-	w.Drop(scene.Reports, scene.Not(scene.For(twin...)))
+	w.Drop(w.boundFor(w.others(len(w.peers)-len(twin), twin)...))
 	w.deliver(item, holder)
 	w.await("the receipt", w.Genesis.Epoch, func() bool { return w.saved(item, holder) })
 	w.parted = func(a, b roster.ID) bool { return slices.Contains(twin, a) != slices.Contains(twin, b) }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/gossip"
-	"tallyfold.org/tallyfold/internal/core/inquiry"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/lab/liar"
 	"tallyfold.org/tallyfold/internal/lab/scene"
@@ -124,8 +123,9 @@ func (s *stage) forges(m wire.Message) bool {
 
 func (s *stage) tallies(count int) func(wire.Message) bool {
 	return func(m wire.Message) bool {
-		a, err := inquiry.ReadAnswer(m.Body)
-		return err == nil && a.Count == count && len(a.Signature) > 0
+		a, err := readAnswer(m.Body)
+		said, signed := countIn(a)
+		return err == nil && said == count && signed
 	}
 }
 

@@ -19,7 +19,7 @@ func (w *world) orphan(reaches func(honest, twin []roster.ID) []roster.ID) (item
 	honest, liars := home[:len(home)-w.Layout.Majority(0)], home[len(home)-w.Layout.Majority(0):]
 	others = w.others(5, home, twin)
 	holder, reached = others[0], reaches(honest, twin)
-	w.Drop(scene.Reports, scene.By(holder), scene.Not(scene.For(slices.Concat(liars, reached)...)))
+	w.Drop(w.sentBy(holder), scene.Not(w.boundFor(slices.Concat(liars, reached)...)))
 	w.bury(item, liars)
 	w.save(item, holder)
 	w.await("the report to arrive", time.Second, func() bool {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
-	"tallyfold.org/tallyfold/internal/core/inquiry"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -142,7 +141,7 @@ func TestQuestionsCannotFillTheLinksOfACommittee(t *testing.T) {
 		if from == member {
 			from = liar
 		}
-		n.say(from, n.message(wire.Question, inquiry.Question{Nonce: nonce, Item: item}.Pack()).Along(path, liar, member), member)
+		n.say(from, n.message(wire.Question, question{Nonce: nonce, Item: item}.Pack()).Along(path, liar, member), member)
 	}
 	if n.run(step); *toLiar == 0 || max(*toMate, *toLiar) > 512<<10 {
 		t.Errorf("the answers put %d bytes on the link to a mate, and %d on that to the asker", *toMate, *toLiar)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/gossip"
-	"tallyfold.org/tallyfold/internal/core/inquiry"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/lab/scene"
@@ -46,7 +45,7 @@ func TestLongAnswersHideNoHolder(t *testing.T) {
 			forged := []evidence.Report{rulestest.Forged(w.ReportAt(item, to, w.wall()))}
 			long := w.signedCount(to, m, 0)
 			w.say(to, long, asker)
-			long.Body = inquiry.Answer{Question: rulestest.Must(inquiry.ReadQuestion(m.Body)), Reports: slices.Repeat(forged, params.MaxAnswerReports)}.Pack()
+			long.Body = reckoning{Question: rulestest.Must(readQuestion(m.Body)), Reports: slices.Repeat(forged, params.MaxAnswerReports)}.Pack()
 			after(150*time.Millisecond, to, long)
 		}
 		return false
@@ -127,7 +126,7 @@ func TestForgedAnswersCloseNoDetour(t *testing.T) {
 	w.Drop(scene.Questions, scene.Not(scene.Detoured))
 
 	nonce := rulestest.Must(w.peers[asker].AskTally(w.now(asker), item, 1))
-	forged := inquiry.Answer{Question: inquiry.Question{Nonce: nonce, Item: item}, Reports: []evidence.Report{rulestest.Forged(w.ReportAt(item, asker, w.wall()))}}
+	forged := reckoning{Question: question{Nonce: nonce, Item: item}, Reports: []evidence.Report{rulestest.Forged(w.ReportAt(item, asker, w.wall()))}}
 	for _, via := range w.Layout.Neighbours(asker) {
 		for _, member := range w.Layout.Members(home) {
 			w.say(via, wire.Message{Kind: wire.Answer, Period: w.Period(1), Body: forged.Pack()}.Along(1, member, asker).Through(via), asker)
@@ -182,7 +181,7 @@ func TestQuestionsOfAnItemThatGrowsStopNoCount(t *testing.T) {
 				w.say(liar, gossip.Names(wire.Announce, gossip.Batches, w.Period(1), []gossip.ID{{byte(liar), byte(turn)}}), member)
 				for range 20 {
 					asked++
-					q := wire.Message{Kind: wire.Question, Period: w.Period(1), Body: inquiry.Question{Nonce: uint64(asked), Item: junk}.Pack()}
+					q := wire.Message{Kind: wire.Question, Period: w.Period(1), Body: question{Nonce: uint64(asked), Item: junk}.Pack()}
 					w.say(liar, q.Along(place.Seat, outside[2], member).Through(liar), member) // On a detour it is not passed on.
 				}
 			}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/gossip"
-	"tallyfold.org/tallyfold/internal/core/inquiry"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -101,8 +100,8 @@ func TestAWipedCommitteeSignsNoLowCount(t *testing.T) {
 	}
 	low := map[roster.ID]int{}
 	n.Watch(scene.Answers).Do(func(_, _ roster.ID, m wire.Message) {
-		if a := rulestest.Must(inquiry.ReadAnswer(m.Body)); len(a.Signature) > 0 && a.Count < len(holders) {
-			low[m.Origin] = a.Count
+		if count, signed := countIn(rulestest.Must(readAnswer(m.Body))); signed && count < len(holders) {
+			low[m.Origin] = count
 		}
 	})
 	n.run(8 * time.Second)
@@ -310,15 +309,15 @@ func TestAMemberThatIsBackFetchesBeforeItSigns(t *testing.T) {
 			var held []func()
 			cut, silent := true, member
 			w.Tap(func(from, to roster.ID, m wire.Message) bool {
-				if firstFallsSilent && from == member && silent == member && scene.Fetches.Has(m) && gossip.TopicOf(m) == gossip.Batches {
+				if firstFallsSilent && from == member && silent == member && matesFetch.Matches(from, to, m) {
 					silent = to
 				}
 				switch {
 				case to != member || from == outside[1]:
 					return true
-				case scene.Announcements.Has(m) && firstFallsSilent:
+				case (scene.Announcements.Has(m) || matesOffer.Matches(from, to, m)) && firstFallsSilent:
 					return true
-				case from == silent, scene.Reports.Has(m), scene.Batches.Has(m) && cut:
+				case from == silent, scene.Reports.Has(m), matesServe.Matches(from, to, m) && cut:
 					return false
 				case cut:
 					held = append(held, func() { w.say(from, m, to) })
@@ -348,9 +347,9 @@ func TestLiarsWhoHoldUpAFetchGetNoLowCount(t *testing.T) {
 			item, home := w.claimAt(0), w.Layout.Members(0)
 			member, liars, outside := home[0], home[1:6], w.others(2, home)
 			w.Drop(scene.Reports, scene.To(member))
-			w.Drop(scene.Batches, scene.To(member), scene.From(liars...))
-			unserved := w.Drop(scene.Batches, scene.To(member))
-			announcements := w.Hold(scene.Announcements, scene.OfReports, scene.To(member), scene.Not(scene.From(liars...)))
+			w.Drop(matesServe, scene.To(member), scene.From(liars...))
+			unserved := w.Drop(matesServe, scene.To(member))
+			announcements := w.Hold(matesOffer, scene.To(member), scene.Not(scene.From(liars...)))
 			w.saveQuickly(item, outside[0])
 			w.run(1200 * time.Millisecond)
 			if announcements.Lift(); served {
