@@ -75,12 +75,14 @@ func (p *Peer) startCounting() (err error) {
 
 func (p *Peer) start() plane.Start {
 	switch {
-	case p.cfg.Restored || p.cfg.Wiped || p.disk.Damaged:
-		return plane.Lost
+	case p.cfg.Restored || p.disk.Damaged:
+		return plane.Restored
 	case p.cfg.FirstStart:
 		return plane.FirstRun
 	case p.cfg.Rebooted:
 		return plane.Rebooted
+	case !p.cfg.Wiped && !p.cfg.Intact:
+		return plane.Copied
 	}
 	return plane.Intact
 }
@@ -146,7 +148,10 @@ func (p *Peer) tickCounting() {
 		t.prover.InForce, t.prover.Unsound = t == p.counted, !p.feed.Verdict.Sound
 		p.tickListing(t)
 	}
-	p.memory.founding = p.memory.founding && !p.current
+	if p.memory.founding && p.current {
+		p.memory.founding = false
+		p.plane.Founded()
+	}
 }
 
 // sendInOrder says whether a message is one of a stream, which it then sends.
@@ -242,9 +247,6 @@ func (p *Peer) hurryMail() {}
 
 func (p *Peer) resendMail() { p.plane.Resume() }
 
-// doubtDisk is for a start that may not have been the first after all.
-func (p *Peer) doubtDisk() { p.plane.Doubt() }
-
 func (p *Peer) describeMail(s *Status) {
 	counted := p.plane.Status()
 	late, _ := p.plane.Late(params.LongestWait(p.cfg.Genesis.Epoch))
@@ -264,6 +266,7 @@ func (p *Peer) describeCounters(s *Status, t *term) {
 
 // Streams need none of these. They go with the plane that does.
 
+func (p *Peer) doubtDisk()             {}
 func (p *Peer) countingSynced()        {}
 func (p *Peer) reviewCounting()        {}
 func (p *Peer) catchUpAnew()           {}

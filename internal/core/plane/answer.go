@@ -16,7 +16,7 @@ import (
 )
 
 // held is a question to a member of the item's home. That may have been paused or cut off
-// a moment ago, so it signs a count only once a majority have been Level since the question came.
+// a moment ago, so it signs a count only once a majority have been Level since the question came, and vouch for the tally.
 type held struct {
 	Question
 	came wire.Message
@@ -29,7 +29,7 @@ func (p *Plane) takeQuestion(m wire.Message) (work params.Work, honest bool) {
 		return 0, true // Only its origin may be to blame.
 	}
 	m.Body = nil
-	if p.seat.Rules.Assign(q.Item).Home == p.committee && p.maySign(m.Epoch) && p.held.Len() < maxHeld {
+	if p.seat.Rules.Assign(q.Item).Home == p.committee && p.held.Len() < maxHeld {
 		p.held.Push(held{q, m, p.now.Mono})
 		p.uncalled = true
 		return 2 * params.SignatureWork, true
@@ -40,7 +40,7 @@ func (p *Plane) takeQuestion(m wire.Message) (work params.Work, honest bool) {
 // maySign says whether the member has every report of an epoch's tally that it has given a receipt for.
 func (p *Plane) maySign(epoch uint64) bool {
 	e, first := p.era(), p.seat.Rules.FirstCounted(epoch)
-	return max(e.Own, e.Doubt, p.oldest) <= first && min(e.Past, p.statement.Lost) <= first
+	return max(e.Own, e.Doubt, e.Away, p.oldest) <= first && min(e.Past, p.statement.Lost) <= first
 }
 
 // answerHeld calls for the Levels that questions wait for, and answers those that have them, or have waited for long enough.
@@ -55,7 +55,7 @@ func (p *Plane) answerHeld() {
 	p.uncalled = false
 	for work := params.Work(0); p.held.Len() > 0 && work < p.budget(); {
 		q := p.held.Front()
-		level := p.levelWithMajority(q.at.Truncate(time.Millisecond))
+		level := p.vouchedSince(q.at) <= p.seat.Rules.FirstCounted(q.came.Epoch) && p.maySign(q.came.Epoch)
 		if !level && p.now.Mono < q.at+levelPatience {
 			return
 		}

@@ -220,7 +220,7 @@ func (p *Plane) believe(l *link, marks Marks, at places) Marks {
 // fillsGap says whether a row may be a saved report that this peer will vouch for. Those it must pass on with its own Levels.
 func (p *Plane) fillsGap(l *link, lane Lane, epoch uint64, marks Marks) bool {
 	fromKeeper := lane == KeptLane || lane == FirstLane && l.mate
-	return fromKeeper && marks.has(keeper) && epoch >= p.floor() && epoch < p.era().latest()
+	return fromKeeper && marks.has(keeper) && epoch >= p.floor() && epoch < max(p.era().whole(), p.era().Doubt)
 }
 
 func (p *Plane) takeKnown(l *link, lane Lane, t *table, known *row, marks Marks) bool {
@@ -270,17 +270,22 @@ func (p *Plane) takeNew(l *link, lane Lane, t *table, r Row) bool {
 func (p *Plane) want(l *link, lane Lane, t *table, rows []Row) {
 	f, now := l.follower, p.now.Mono
 	life := wantLife + 2*p.now.RoundTrip
+	alone := life
+	if p.held.Len() > 0 {
+		alone = hurriedWant + p.now.RoundTrip
+	}
 	var names []Name
 	for _, r := range rows {
 		earlier, asked := f.asked[r.Name]
-		if asked && now < earlier.until || !asked && now < p.wanting[r.Name] {
+		since, wanted := p.wanting[r.Name]
+		if asked && now < earlier.until || !asked && wanted && now < since+alone {
 			continue
 		}
 		if asked {
 			l.slowUntil = now + params.Distrust
 		}
 		if now >= l.slowUntil {
-			p.wanting[r.Name] = now + life
+			p.wanting[r.Name] = now
 		}
 		f.asked[r.Name] = want{r.Marks, lane, now + 2*p.now.Stretch(life)}
 		names = append(names, r.Name)
@@ -393,7 +398,7 @@ func (p *Plane) acknowledge(l *link, inSlot bool) {
 
 // forgetWants frees what no page or seal can still be waiting for.
 func (p *Plane) forgetWants() {
-	maps.DeleteFunc(p.wanting, func(_ Name, until time.Duration) bool { return until <= p.now.Mono })
+	maps.DeleteFunc(p.wanting, func(_ Name, since time.Duration) bool { return since+SealLife <= p.now.Mono })
 	for _, l := range p.active {
 		f := l.follower
 		if f == nil {

@@ -24,6 +24,7 @@ type holder struct {
 	timers flow.Timers[*ask]
 	// goodPaths has the path that last brought a receipt from each committee.
 	goodPaths map[int]int
+	failures  map[int]failures // by committee, since its last receipt
 
 	taken, saved uint64
 	unsynced     flow.FIFO[savedAt]
@@ -40,12 +41,17 @@ type sweep struct {
 }
 
 type ask struct {
-	table  *table
-	name   Name
-	at     shelf.Offset
-	tries  int
-	due    time.Duration
-	urgent bool
+	table         *table
+	name          Name
+	at            shelf.Offset
+	tries, choice int
+	due           time.Duration
+	urgent        bool
+}
+
+type failures struct {
+	times int
+	last  time.Duration
 }
 
 type savedAt struct {
@@ -161,8 +167,9 @@ func (p *Plane) readReceipt(epoch uint64, at shelf.Offset) (version uint64, _ *r
 func (p *Plane) Hasten(item evidence.Item) {
 	for dated := rules.Before(p.now.Epoch, rules.Hold); dated <= p.now.Epoch+1; dated++ {
 		for t, r := range p.ownRows(item, dated) {
-			if a := p.beginAsking(t, r); a != nil {
-				a.urgent = true
+			if a := p.beginAsking(t, r); a != nil && !a.urgent {
+				a.urgent, a.tries, a.due = true, 0, p.now.Mono
+				p.timers.Set(a.due, a)
 				p.hurry()
 			}
 		}
@@ -198,6 +205,7 @@ func (p *Plane) noteOwing(t *table) {
 // Resume is for the end of a cut. Every report that is not saved is asked about again.
 func (p *Plane) Resume() {
 	clear(p.asking)
+	clear(p.failures)
 	p.timers = flow.Timers[*ask]{}
 	for _, t := range p.owing {
 		t.sweep = sweep{}
@@ -243,7 +251,7 @@ func (p *Plane) sendAsks() {
 	var parcels []*parcel
 	for room := p.now.Budget(tickAsks); room > 0 && p.timers.Due(p.now.Mono); {
 		a := p.timers.Pop()
-		if p.asking[a.name] != a {
+		if p.asking[a.name] != a || a.due > p.now.Mono {
 			continue
 		}
 		if a.table.epoch < p.oldest {
@@ -261,8 +269,11 @@ func (p *Plane) sendAsks() {
 			room--
 		}
 		room--
-		a.tries++
-		a.due = p.now.Mono + p.now.Stretch(p.seat.Retry(p.now, 1))
+		wait := p.seat.Retry(p.now, 1)
+		if a.urgent {
+			wait = min(wait, (urgentWait+p.now.RoundTrip)<<a.tries)
+		}
+		a.tries, a.due = a.tries+1, p.now.Mono+p.now.Stretch(wait)
 		p.timers.Set(a.due, a)
 	}
 	for _, parcel := range parcels {
@@ -280,10 +291,33 @@ func (p *Plane) rest(a *ask) {
 	}
 }
 
+// choose returns the committee of an Ask's next try, and notes that the last has failed.
+func (p *Plane) choose(a *ask, assigned rules.Assignment) int {
+	choices := min(Choices, assigned.Choices())
+	if p.now.Pressed { // What is late is then on its way, and further committees would only have more to keep.
+		choices = min(choices, rules.Keepers)
+	}
+	if a.tries > 1 {
+		failed := assigned.Committee(a.choice)
+		p.failures[failed] = failures{p.failures[failed].times + 1, p.now.Mono}
+		a.choice++
+	}
+	skipped := func(choice int) bool {
+		f := p.failures[assigned.Committee(choice%choices)]
+		return f.times >= skipAfter && p.now.Mono < f.last+skipLife
+	}
+	for range choices {
+		if a.tries != 1 && skipped(a.choice) {
+			a.choice++
+		}
+	}
+	a.choice %= choices
+	return assigned.Committee(a.choice)
+}
+
 // ways returns the headers of an Ask's next try. It leaves out paths whose first peer is silent.
 func (p *Plane) ways(a *ask, item evidence.Item) (ways []wire.Message) {
-	layout, assigned := p.seat.Rules.Layout, p.seat.Rules.Assign(item)
-	committee := assigned.Committee(max(0, a.tries-1) % min(Choices, assigned.Choices()))
+	layout, committee := p.seat.Rules.Layout, p.choose(a, p.seat.Rules.Assign(item))
 	first, wanted := p.Random.IntN(layout.Paths()), askPaths
 	if a.tries == 0 {
 		first, wanted = p.seat.Router.Place.Seat, 1
@@ -336,6 +370,7 @@ func (p *Plane) takeReceipt(m wire.Message) (work params.Work, honest bool) {
 		return work, false
 	}
 	p.goodPaths[receipt.Committee] = m.Path
+	delete(p.failures, receipt.Committee)
 	p.logReceipt(t, receipt, names)
 	return work, true
 }

@@ -241,8 +241,8 @@ func (p *Plane) inquire() {
 // lacksPast says whether the oldest version that has been asked has answered, and has not inherited all that the tally needs.
 func (p *Plane) lacksPast(q *inquiry, heard hearing) bool {
 	v := p.rulesOf(q.oldest)
-	return heard.of(v, v.Assign(q.Item).Home).vouches(ownOf) <= p.seat.Rules.FirstCounted(q.epoch) &&
-		heard.of(v, v.Assign(q.Item).Home).vouches(Era.whole) > p.seat.Rules.FirstCounted(q.epoch)
+	home, first := p.committeeOf(heard, v, v.Assign(q.Item).Home), p.seat.Rules.FirstCounted(q.epoch)
+	return home.vouches(pastOf) > first && (home.vouches(pastOf) != Never || q.repeats > 0)
 }
 
 // repeat asks once more those who have not answered. They may have been catching up only a moment ago.
@@ -273,7 +273,12 @@ func (p *Plane) result(q *inquiry, heard hearing) Tally {
 	t.Reports = slices.SortedFunc(maps.Values(q.reports), func(a, b evidence.Report) int { return cmp.Compare(a.Holder, b.Holder) })
 	borneOut := 0
 	for _, member := range q.home {
-		if a := q.answers[member]; a.CountSignature != nil {
+		a := q.answers[member]
+		if a.CountSignature == nil {
+			continue
+		}
+		// A member that has yet to inherit cannot know that its count is whole, but the asker can.
+		if a.Testimony.Under(v.Roster).Past <= first || t.Since <= first && a.Testimony.Count >= t.Count {
 			t.Tallies = append(t.Tallies, SignedTally{member, a.Testimony.Count, a.CountSignature})
 			borneOut += lo.Ternary(lo.HasKey(heard, member), 1, 0)
 		}

@@ -18,9 +18,11 @@ const (
 	// SealNames bounds a seal.
 	SealNames = 1024
 	// SealLife is for how long a seal gathers signatures. A member that has lost its disk outwaits those that it had signed.
-	SealLife = 8 * time.Second
+	SealLife = 7 * time.Second
 	// pastMargin is for how many epochs after a version has begun the last one's committees may still have saved reports.
 	pastMargin = 5
+	// awayEpochs is for how long a start or a cut counts: until no epoch that it touched can be asked about.
+	awayEpochs = rules.Retain + 1
 	// maxEras bounds a statement.
 	maxEras = 16
 	// maxHelloShelves bounds a Hello. Older shelves are served from their start.
@@ -39,6 +41,8 @@ const (
 	wantAfter = 500 * time.Millisecond
 	// wantLife is for how long a name is wanted from one link alone.
 	wantLife = 1500 * time.Millisecond
+	// hurriedWant takes its place while a question waits for Levels.
+	hurriedWant = 2 * params.Tick
 	// helloGap is the least time between a link's sessions. Each costs its server a look at every shelf.
 	helloGap = 500 * time.Millisecond
 	// summaryGap is how often cursors are logged. A crash has the names since then served again.
@@ -86,6 +90,11 @@ const (
 	// askPaths is on how many paths it asks after the first try, and maxTries when it lets a report rest.
 	askPaths = 3
 	maxTries = 2 + Choices
+	// urgentWait is for how long a client's report waits for its first try. That doubles with each.
+	urgentWait = 400 * time.Millisecond
+	// A committee that has twice given no receipt is tried last, for skipLife.
+	skipAfter = 2
+	skipLife  = time.Minute
 	// leastRest is for how long. That grows with the report's age.
 	leastRest = 15 * time.Second
 	// sealEvery is the time between a busy member's seals. Each costs every mate a signature.
@@ -97,8 +106,6 @@ const (
 
 // Vouching.
 const (
-	// mendEpochs is how long a member waits for its absent mates before it takes the word of the rest, who may all be liars.
-	mendEpochs = 2
 	// callEvery is how often a member that lacks something calls for Levels.
 	callEvery = 2 * beat
 	// A network of up to mostVisited members, with a window of leastVisitedReach epochs or more, inherits by visits.

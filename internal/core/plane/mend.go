@@ -41,27 +41,24 @@ func (p *Plane) recallStatement() {
 	state := p.Shelves.State()
 	in := wire.NewReader(state)
 	p.statement = readStatement(in)
+	p.copied = state == nil && p.Start == Copied || in.More() && readFlag(in)
 	switch unread := in.End() != nil; {
 	case state == nil && p.Start == FirstRun:
-	case unread || p.Start == Lost || p.Shelves.Damaged():
-		p.statement = Statement{Lost: Never, Rebooted: Never}
-	case p.Start == Rebooted:
-		p.Doubt()
+	case unread || p.Start == Restored || p.Shelves.Damaged():
+		p.statement, p.copied = Statement{Lost: Never, Rebooted: Never}, p.copied && state == nil
+	case p.Start == Rebooted && len(p.statement.Eras) > 0:
+		p.statement.Rebooted, p.era().Doubt = Never, Never
 	}
 	p.damaged = p.Shelves.Damaged()
-	p.saveStatement()
 }
 
-// Doubt says that the disk may be a snapshot.
-func (p *Plane) Doubt() {
-	p.statement.Rebooted = Never
-	if len(p.statement.Eras) > 0 {
-		p.era().Doubt = Never
-	}
+func (p *Plane) saveStatement() { p.Shelves.SetState(appendFlag(p.statement.Pack(), p.copied)) }
+
+// Founded says that the network has come to work with this peer in its first run, so that there was nothing for it to miss.
+func (p *Plane) Founded() {
+	p.era().Away = 0
 	p.saveStatement()
 }
-
-func (p *Plane) saveStatement() { p.Shelves.SetState(p.statement.Pack()) }
 
 // beginEra fixes what the peer has said of the last version.
 func (p *Plane) beginEra() {
@@ -70,9 +67,10 @@ func (p *Plane) beginEra() {
 		return
 	}
 	e := p.statement.Under(r)
+	e.Away = Never
 	if len(p.statement.Eras) > 0 { // A peer that its mates have mended since a loss or a reboot had yet to serve any later version then.
 		last := p.era()
-		e.Own, e.Doubt = lo.Ternary(last.Own < p.statement.Lost, 0, e.Own), min(e.Doubt, last.Doubt)
+		e.Own, e.Doubt, e.Away = lo.Ternary(last.Own < p.statement.Lost, 0, e.Own), min(e.Doubt, last.Doubt), last.Away
 	}
 	e.Past = 0
 	if r.Version > 1 {
@@ -89,7 +87,7 @@ func (p *Plane) checkDisk() {
 		return
 	}
 	p.damaged, p.lostAt = true, p.now.Mono
-	p.statement = Statement{Lost: Never, Rebooted: Never}
+	p.statement, p.copied = Statement{Lost: Never, Rebooted: Never}, false
 	p.beginEra()
 	p.forgetTables()
 	for _, l := range p.active {
@@ -98,14 +96,21 @@ func (p *Plane) checkDisk() {
 	clear(p.levels)
 }
 
-// dateLosses waits for the clock to be borne out, since one that is slow would hide a loss.
+// dateLosses notes a cut. It waits for the clock to be borne out before it dates that or a loss, since one that is slow would hide it.
 func (p *Plane) dateLosses() {
 	s, e := &p.statement, p.era()
-	if !p.now.Connected || p.now.ClockIsWrong || s.Lost != Never && s.Rebooted != Never {
+	if !p.now.Connected {
+		p.cutAt = p.now.Mono
+		if e.Away != Never {
+			e.Away = Never
+			p.saveStatement()
+		}
+	}
+	if !p.now.Connected || p.now.ClockIsWrong || max(s.Lost, s.Rebooted, e.Away) != Never {
 		return
 	}
 	untouched := p.epochAfter(3*clock.Skew) + 1
-	for _, epoch := range []*uint64{&s.Lost, &s.Rebooted, &e.Own, &e.Doubt} {
+	for _, epoch := range []*uint64{&s.Lost, &s.Rebooted, &e.Own, &e.Doubt, &e.Away} {
 		if *epoch == Never {
 			*epoch = untouched
 		}
@@ -118,14 +123,15 @@ func (p *Plane) dateLosses() {
 
 // callForLevels does so on the links whose statements this peer is waiting for.
 func (p *Plane) callForLevels() {
-	e, floor := *p.era(), p.floor()
+	e, floor, sealed := *p.era(), p.floor(), p.lostAt+SealLife
 	for _, l := range p.active {
 		if l.follower == nil {
 			continue
 		}
 		_, heard := p.levels[l.id]
-		wanted := l.mate && (!p.levelled || e.latest() > floor) || l.onPath() && e.Own > floor || !heard && p.inheritsFrom(l.id)
-		if call := l.follower.call; wanted && (call == 0 || p.now.Mono >= calledAt(call)+callEvery) {
+		wanted := l.mate && (p.vouched > floor || e.latest() > floor) || l.onPath() && e.Own > floor || !heard && p.inheritsFrom(l.id)
+		last := calledAt(l.follower.call)
+		if wanted && (l.follower.call == 0 || p.now.Mono >= last+callEvery || last < sealed && sealed <= p.now.Mono) {
 			p.call(l)
 		}
 	}
@@ -135,57 +141,69 @@ func (p *Plane) callForLevels() {
 func (p *Plane) heardSince(since time.Duration) hearing {
 	h := hearing{p.seat.Self: p.statement}
 	for id, l := range p.levels {
-		if l.calledAt >= since {
+		if l.calledAt >= since.Truncate(time.Millisecond) {
 			h[id] = l.Statement
 		}
 	}
 	return h
 }
 
-// levelWithMajority says whether the peer has all that its committee had saved at some time.
-func (p *Plane) levelWithMajority(since time.Duration) bool {
-	level := 1
-	for _, id := range p.seat.Router.Mates {
-		if l, found := p.levels[id]; found && l.calledAt >= since {
-			level++
-		}
+func (p *Plane) matesSince(since time.Duration) committee {
+	return p.committeeOf(p.heardSince(since), p.seat.Rules, p.committee)
+}
+
+// vouchedSince returns the first epoch of which the peer has all that its committee had saved by some time.
+func (p *Plane) vouchedSince(since time.Duration) uint64 {
+	mates := p.matesSince(since)
+	if 2*len(mates.eras) <= mates.size {
+		return Never
 	}
-	return level >= p.seat.Rules.Layout.Majority(p.committee)
+	return mates.vouches(ownOf)
 }
 
 // mend lowers the statement. The reports that it vouches for are logged before it, so no crash can keep it without them.
 func (p *Plane) mend() {
 	e, floor := p.era(), p.floor()
-	p.levelled = p.levelled || p.levelWithMajority(0)
-	if e.latest() <= floor {
-		return
-	}
-	before, since := *e, time.Duration(0)
-	if p.heardSince(0).of(p.seat.Rules, p.committee).sure() {
+	before := *e
+	mates := p.matesSince(p.cutAt)
+	if mates.sure() {
 		e.Doubt = 0
 	}
-	if e.Own > floor {
-		since = p.lostAt + SealLife
+	if mates.unbroken() && 2*len(mates.eras) > mates.size || e.Away+awayEpochs <= p.now.Epoch {
+		e.Away = 0
 	}
-	heard := p.heardSince(since)
-	mates := heard.of(p.seat.Rules, p.committee)
-	p.heardAll = len(mates.eras) == mates.size && p.heardPath(heard)
-	if p.heardAll || p.heardPath(heard) && p.now.Mono >= p.lostAt+mendEpochs*p.seat.EpochLength() {
-		e.Own = min(e.Own, max(floor, mates.vouches(ownOf)))
-		e.Past = min(e.Past, max(floor, mates.vouches(func(e Era) uint64 { return e.Past })))
-	}
-	if e.Past > floor && p.inherits() {
-		e.Past = min(e.Past, max(floor, p.covers(p.heardSince(0), p.version()-1, floor, everyCommittee)))
+	if e.whole() > floor {
+		p.fillGaps(e, floor)
 	}
 	if *e != before {
 		p.saveStatement()
 	}
+	p.vouched = p.vouchedSince(p.cutAt)
+	p.heardAll = mates.whole() && p.heardPath()
 }
 
-// heardPath says whether a peer that has lost its disk is Level with a third of the peers on its path, who carried what it lost.
-func (p *Plane) heardPath(heard hearing) bool {
+func (p *Plane) fillGaps(e *Era, floor uint64) {
+	// A mate that is not heard may be sealing what this peer signed for before its loss, and the others may have yet to get that.
+	mates := p.matesSince(0)
+	if !mates.whole() && e.Own > floor {
+		mates = p.matesSince(p.lostAt + SealLife)
+	}
+	if p.heardPath() {
+		// A copy of a folder that has never run looks like a lost disk. So networks can be founded from copies, if all take part.
+		e.Own = min(e.Own, max(floor, lo.Ternary(p.copied && mates.whole(), 0, mates.vouches(ownOf))))
+		e.Past = min(e.Past, max(floor, mates.vouches(pastOf)))
+	}
+	if e.Past > floor && p.inherits() {
+		e.Past = min(e.Past, max(floor, p.covers(p.heardSince(0), p.version()-1, floor, everyCommittee)))
+	}
+}
+
+// heardPath says whether a peer that has lost its disk is Level with the peers on its path, who carried what it lost.
+// Liars may never be, so after a while a third will do.
+func (p *Plane) heardPath() bool {
 	path := lo.Filter(p.streams, func(l *link, _ int) bool { return l.onPath() })
-	return p.era().Own <= p.floor() || 3*lo.CountBy(path, func(l *link) bool { return lo.HasKey(heard, l.id) }) >= len(path)
+	heard := lo.CountBy(path, func(l *link) bool { return lo.HasKey(p.levels, l.id) })
+	return p.era().Own <= p.floor() || heard == len(path) || 3*heard >= len(path) && p.now.Mono >= p.lostAt+SealLife
 }
 
 func everyCommittee(v *rules.Version) scope {

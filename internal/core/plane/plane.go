@@ -30,12 +30,13 @@ import (
 // Start is what a peer knows of its disk when it starts.
 type Start int
 
-// An empty disk is a Lost one, unless the start is the FirstRun.
+// An empty disk has been lost, unless the start is the FirstRun, or Copied.
 const (
 	Intact   Start = iota
 	FirstRun       // no peer has run with these keys
+	Copied         // none had when the folder was copied
 	Rebooted       // the whole disk may be a snapshot
-	Lost           // it is an old copy
+	Restored       // it is an old copy
 )
 
 // Links is what the plane needs to know of them.
@@ -78,8 +79,10 @@ type Plane struct {
 	found          []shelf.Place
 	oldest         uint64 // the first epoch that is kept
 	statement      Statement
-	lostAt         time.Duration
-	damaged        bool
+	// lostAt is when the disk was last found lost or damaged, and cutAt when the peer was last cut off.
+	lostAt, cutAt time.Duration
+	// copied says that the last loss may have been none: see Copied.
+	copied, damaged bool
 	term
 	holder
 }
@@ -98,15 +101,16 @@ type term struct {
 	links map[roster.ID]*link
 	// streams has the mates and the peers on this one's path, ascending. active has all the links that are up.
 	streams, active []*link
-	silent          []int // the committees in which this peer's path is silent
-	wanting         map[Name]time.Duration
+	silent          []int                  // the committees in which this peer's path is silent
+	wanting         map[Name]time.Duration // since when a prompt link has been asked
 	slowBudget      flow.Bucket
 
 	levels map[roster.ID]level
-	// levelled says that a majority of the committee have been Level, and heardAll that no Level is left to wait for.
-	levelled, heardAll bool
-	newLevels          bool
-	visits             visits
+	// vouched is the first epoch that the Levels since the last cut vouch for. heardAll says that none is left to wait for.
+	vouched   uint64
+	heardAll  bool
+	newLevels bool
+	visits    visits
 
 	sealer
 	held      flow.FIFO[held]
@@ -119,6 +123,10 @@ func New(cfg Config) *Plane {
 	cfg.Budget = cmp.Or(cfg.Budget, DefaultBudget)
 	p := &Plane{Config: cfg, up: map[roster.ID]bool{}, eager: flow.NewBucket(eagerRows, 2*eagerRows)}
 	p.recallStatement()
+	if len(p.statement.Eras) > 0 {
+		p.era().Away = Never
+	}
+	p.saveStatement()
 	return p
 }
 
@@ -135,7 +143,7 @@ func (p *Plane) Adopt(now role.Moment, seat role.Seat) {
 	p.now = now
 	open := p.inquiries
 	p.term = term{
-		seat: seat, committee: nowhere, earlier: map[uint64]*rules.Version{},
+		seat: seat, committee: nowhere, vouched: Never, earlier: map[uint64]*rules.Version{},
 		wanting: map[Name]time.Duration{}, levels: map[roster.ID]level{},
 	}
 	p.beginEra()
@@ -170,7 +178,8 @@ func (p *Plane) takeSeat() {
 // forgetTables leaves only what the store knows. Shelves whose summaries are behind are read again.
 func (p *Plane) forgetTables() {
 	p.tables, p.loading, p.loaded, p.changed, p.grown = nil, nil, nil, nil, nil
-	p.owing, p.asking, p.timers, p.goodPaths = nil, map[Name]*ask{}, flow.Timers[*ask]{}, map[int]int{}
+	p.owing, p.asking, p.timers = nil, map[Name]*ask{}, flow.Timers[*ask]{}
+	p.goodPaths, p.failures = map[int]int{}, map[int]failures{}
 	for _, epoch := range p.Shelves.Epochs() {
 		t := &table{epoch: epoch}
 		if !p.Shelves.Damaged() {
@@ -299,10 +308,8 @@ func (p *Plane) tickSeated() {
 	p.followLinks()
 	p.seal()
 	p.closeSeals()
-	if p.now.Connected {
-		p.sweepShelves()
-		p.sendAsks()
-	}
+	p.sweepShelves()
+	p.sendAsks()
 	if p.now.Mono >= p.beatAt {
 		p.beatAt = p.now.Mono + beat
 		p.detour()
@@ -371,10 +378,11 @@ func (p *Plane) Status() Status {
 		return s
 	}
 	e := p.era()
-	vouches := max(e.Own, e.Doubt) <= p.seat.Rules.FirstCounted(p.now.Epoch)
-	s.CaughtUp = p.levelled && (vouches || p.heardAll)
+	since := max(e.Own, e.Doubt, e.Away, p.vouched)
+	vouches := since <= p.seat.Rules.FirstCounted(p.now.Epoch)
+	s.CaughtUp = vouches || p.heardAll && since != Never
 	if s.CaughtUp && !vouches {
-		s.LostUntil = e.Own + p.seat.Rules.Reach()
+		s.LostUntil = since + p.seat.Rules.Reach()
 	}
 	if !s.CaughtUp {
 		s.Awaited = slices.DeleteFunc(slices.Clone(p.seat.Router.Mates), p.heard)

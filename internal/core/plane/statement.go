@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -29,10 +31,12 @@ type Era struct {
 	Past uint64
 	// Before Doubt, those two hold only if its disk is no snapshot.
 	Doubt uint64
+	// Away is the first epoch after a start or a cut, until the peer has caught up. It says as much as Doubt, but only for some epochs.
+	Away uint64
 }
 
 func (e Era) whole() uint64  { return max(e.Own, e.Past) }
-func (e Era) latest() uint64 { return max(e.Own, e.Past, e.Doubt) }
+func (e Era) latest() uint64 { return max(e.Own, e.Past, e.Doubt, e.Away) }
 
 // Under returns the Era of a version. A peer that has none never served that version, unless it has forgotten doing so.
 func (s Statement) Under(r *roster.Roster) Era {
@@ -55,7 +59,7 @@ func (s Statement) Pack() []byte { return s.pack(nil) }
 func (s Statement) pack(b []byte) []byte {
 	b = appendNumbers(b, s.Lost, s.Rebooted, uint64(len(s.Eras)))
 	for _, e := range s.Eras {
-		b = appendNumbers(b, e.Version, e.Own, e.Past, e.Doubt)
+		b = appendNumbers(b, e.Version, e.Own, e.Past, e.Doubt, e.Away)
 	}
 	return b
 }
@@ -68,7 +72,7 @@ func readStatement(in *wire.Reader) Statement {
 		in.Fail()
 	}
 	for range min(eras, maxEras) {
-		s.Eras = append(s.Eras, Era{in.Uint64(), epoch(), epoch(), epoch()})
+		s.Eras = append(s.Eras, Era{in.Uint64(), epoch(), epoch(), epoch(), epoch()})
 	}
 	return s
 }
@@ -82,45 +86,49 @@ type committee struct {
 	eras []Era
 }
 
-func (h hearing) of(v *rules.Version, index int) committee {
+// committeeOf returns what a hearing has of one committee.
+func (p *Plane) committeeOf(h hearing, v *rules.Version, index int) committee {
 	c := committee{size: v.Layout.Size(index)}
 	for _, id := range v.Layout.Members(index) {
 		if s, heard := h[id]; heard {
-			c.eras = append(c.eras, s.Under(v.Roster))
+			e := s.Under(v.Roster)
+			if e.Away+awayEpochs <= p.now.Epoch {
+				e.Away = 0
+			}
+			c.eras = append(c.eras, e)
 		}
 	}
 	return c
 }
 
+func (c committee) whole() bool { return len(c.eras) == c.size }
+
 // sure says whether doubts can be ignored: what any disk still has is then heard, or an honest disk that is no snapshot.
 func (c committee) sure() bool {
-	undoubted := 0
-	for _, e := range c.eras {
-		if e.Doubt == 0 {
-			undoubted++
-		}
-	}
-	return len(c.eras) == c.size || 3*undoubted > c.size
+	return c.whole() || 3*lo.CountBy(c.eras, func(e Era) bool { return e.Doubt == 0 }) > c.size
+}
+
+// unbroken says whether absences can be ignored. If all were away at once, anything may have happened to their disks.
+func (c committee) unbroken() bool {
+	return c.whole() || slices.ContainsFunc(c.eras, func(e Era) bool { return e.Away == 0 && e.Doubt == 0 })
 }
 
 // vouches returns the earliest epoch that half of the committee state. Those meet every majority.
 func (c committee) vouches(from func(Era) uint64) uint64 {
-	half, sure := c.size-c.size/2, c.sure()
+	half, sure, unbroken := c.size-c.size/2, c.sure(), c.unbroken()
 	if len(c.eras) < half {
 		return Never
 	}
 	epochs := make([]uint64, len(c.eras))
 	for i, e := range c.eras {
-		epochs[i] = from(e)
-		if !sure {
-			epochs[i] = max(epochs[i], e.Doubt)
-		}
+		epochs[i] = max(from(e), lo.Ternary(sure, 0, e.Doubt), lo.Ternary(unbroken, 0, e.Away))
 	}
 	slices.Sort(epochs)
 	return epochs[half-1]
 }
 
-func ownOf(e Era) uint64 { return e.Own }
+func pastOf(e Era) uint64 { return e.Past }
+func ownOf(e Era) uint64  { return e.Own }
 
 // A scope is the committees of one version that may have saved some reports, and those that must have inherited them.
 type scope struct{ savers, heirs []int }
@@ -136,10 +144,10 @@ func (p *Plane) covers(h hearing, version, needed uint64, scopeOf func(*rules.Ve
 		}
 		s, inherited := scopeOf(v), uint64(0)
 		for _, index := range s.savers {
-			saved = max(saved, h.of(v, index).vouches(ownOf))
+			saved = max(saved, p.committeeOf(h, v, index).vouches(ownOf))
 		}
 		for _, index := range s.heirs {
-			inherited = max(inherited, h.of(v, index).vouches(Era.whole))
+			inherited = max(inherited, p.committeeOf(h, v, index).vouches(Era.whole))
 		}
 		if version == 1 {
 			inherited = 0

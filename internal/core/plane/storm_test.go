@@ -105,7 +105,7 @@ func (s *storm) strike(harsh bool) {
 				s.kill(n.id)
 				s.orphan(n.id)
 				n.log, s.backups[n.id] = backup, nil
-				s.start(n.id, plane.Lost)
+				s.start(n.id, plane.Restored)
 				break
 			}
 		}
