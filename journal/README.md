@@ -102,6 +102,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [two-unexplained-failures](two-unexplained-failures.md) | a small jury that liars held, and a scene whose cores were full |
 | [what-checks-each-promise](what-checks-each-promise.md) | the promises beside their tests |
 | [ported-tests](ported-tests.md) | each fault test that was renamed, restaged or removed |
+| [audit-of-changed-tests](audit-of-changed-tests.md) | which of 236 changed tests had become weaker, and what was restored |
 | [outside-check](outside-check.md) | a second check, by a model that had read neither the node nor the checker |
 | [liars-second](liars-second.md), [attacked](attacked.md) | attacks on the second protocol. Some that they call open have since been closed: [security.md](../docs/security.md#6-what-is-not-stopped) has the rest |
 | [attacked-again](attacked-again.md) | checksums that cancel, and junk that sank every recount |

@@ -217,7 +217,7 @@ func TestAClearingOutlastsAnAuthorityButFormerOnesClearNothing(t *testing.T) {
 	former := r.authority(1)
 	replace(1)
 	expect(t, b, "memo")
-	if proof := b.Account(key("memo")).Proof; len(proof) < 2 {
+	if proof := b.Account(key("memo")).Proof; len(proof) != 2 {
 		t.Errorf("%d pleas prove it", len(proof))
 	}
 	if former.Roster = 2; b.Put(rulestest.Must(former.Revise(nil, start, asks(day, "spam")))) == nil {

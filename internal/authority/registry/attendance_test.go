@@ -47,6 +47,17 @@ func TestExpellingASilentMemberMakesNoRoomForMoreDrops(t *testing.T) {
 	}
 }
 
+func TestDropsGoOnAfterTheOperatorsHaveGivenUpTheRestOfAnExodus(t *testing.T) {
+	var a registry.Attendance
+	if afterCuts(t, &a, 300, 150, 150); !a.NeedsWord(a.Absence) {
+		t.Error("it does not ask for its operator's word")
+	}
+	a.GiveUp()
+	if left := afterCuts(t, &a, 150, 140); left != 140 || a.NeedsWord(a.Absence) {
+		t.Errorf("ten of the remaining 150 have gone, and %d are left", left)
+	}
+}
+
 // afterCuts returns how many peers are left once an authority has reached only so many, for four days each.
 func afterCuts(t *testing.T, a *registry.Attendance, peers int, reached ...roster.ID) int {
 	const absence = 72 * time.Hour

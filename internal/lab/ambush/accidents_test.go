@@ -120,7 +120,7 @@ func TestAReportThatLiarsSwallowOutlivesItsHoldersDisk(t *testing.T) {
 			n.boot(holder)
 			others := slices.DeleteFunc(span(3, peers), func(id roster.ID) bool { return slices.Contains(liars, id) })
 			n.deliver(item, others[:n.Roster.Sizes.Need-1]...)
-			n.await("the listing", 2*rulestest.Epoch, func() bool { return n.count(item) > 0 })
+			n.await("the listing", 2*rulestest.Epoch, func() bool { return n.shownCount(item) > 0 })
 		})
 	}
 }

@@ -31,7 +31,7 @@ func TestAClaimIsRefusedWhileTheClockIsWrong(t *testing.T) {
 
 			n.peers[holder].ahead = 0
 			n.deliver(item, holder)
-			n.await("the listing", 24*time.Second, func() bool { return n.count(item) > 0 })
+			n.await("the listing", 24*time.Second, func() bool { return n.shownCount(item) > 0 })
 		})
 	}
 }
@@ -54,7 +54,7 @@ func TestAClaimThatComesWhileARunningClockIsWrongCounts(t *testing.T) {
 			}
 			n.run(tc.lasting)
 			n.peers[holder].ahead = 0
-			n.await("the listing", 24*time.Second, func() bool { return n.count(item) > 0 })
+			n.await("the listing", 24*time.Second, func() bool { return n.shownCount(item) > 0 })
 			if r, _ := n.peers[holder].Report(item, 2); r.Epoch != 2 {
 				t.Error("there is no report in the epoch of its delivery")
 			}
@@ -75,7 +75,7 @@ func TestAClaimByASlightlyFastClockCountsWithTheOthers(t *testing.T) {
 	n.deliver(item, span(0, 4)...)
 	n.run(time.Second)
 	n.peers[holder].ahead = 0
-	n.await("the listing", 24*time.Second, func() bool { return n.count(item) > 0 })
+	n.await("the listing", 24*time.Second, func() bool { return n.shownCount(item) > 0 })
 }
 
 // By its slow clock, all that the others offer it is of an epoch to come.

@@ -135,7 +135,7 @@ func TestAReportSavedAtAFallbackIsCounted(t *testing.T) {
 	w.restart(home...)
 	w.run(3 * time.Second)
 	w.save(item, holders[1:4]...)
-	if !w.within(2*w.Genesis.Epoch, func() bool { _, listed := w.peers[holders[4]].List().Certified(item); return listed }) {
+	if !w.within(2*w.Genesis.Epoch, func() bool { _, listed := w.peers[holders[4]].List().Lookup(item); return listed }) {
 		t.Error("an item with four saved reports is not listed")
 	}
 	if got := w.tally(holders[4], item, 2); !got.Majority || got.Count != 4 {

@@ -48,7 +48,7 @@ func TestNoCountIsShownAsSurePastItsDeadline(t *testing.T) {
 		}
 	})
 	a.LiftAll()
-	a.await("the count", 2*a.Genesis.Epoch, func() bool { return a.flagged(item, up...) && a.count(item) == len(up) })
+	a.await("the count", 2*a.Genesis.Epoch, func() bool { return a.flagged(item, up...) && a.shownCount(item) == len(up) })
 }
 
 // A full machine is cut off while it waits for a listing, which comes and lapses meanwhile.

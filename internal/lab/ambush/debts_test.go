@@ -73,7 +73,7 @@ func TestSavedReportsAreListedHoweverLateAJuryWorks(t *testing.T) {
 				stall.Lift()
 				for _, item := range items {
 					var e rules.Entry
-					w.await("the count", 2*epoch, func() bool { e, _ = w.peers[12].List().Certified(item); return e.Count == len(holders) })
+					w.await("the count", 2*epoch, func() bool { e, _ = w.peers[12].List().Lookup(item); return e.Count == len(holders) })
 					if !w.Counts(2, e.HeldIn()) || e.CountedIn+1 < w.epoch() {
 						t.Errorf("in epoch %d the reports of epoch 2 are listed as %+v", w.epoch(), e)
 					}
@@ -288,7 +288,7 @@ func TestReportsFromBothSidesOfACutAreListedAfterRestartsAndANewVersion(t *testi
 	}
 	w.parted = nil
 	w.relink()
-	w.await("the listing", 8*w.Genesis.Epoch, func() bool { return w.certified(item, other...) })
+	w.await("the listing", 8*w.Genesis.Epoch, func() bool { return w.flagged(item, other...) })
 }
 
 // The last two copies come two epochs before the first two expire, to relays that stay cut off for eight.
@@ -304,7 +304,7 @@ func TestCopiesThatMetWithinTheWindowAreListedAfterACutThatOutlastsIt(t *testing
 	w.run(8 * w.Genesis.Epoch)
 	w.parted = nil
 	w.relink()
-	w.await("the listing", 8*w.Genesis.Epoch, func() bool { return w.certified(item, 0) })
+	w.await("the listing", 8*w.Genesis.Epoch, func() bool { return w.flagged(item, 0) })
 }
 
 // The new version's side of a cut certifies an item, which it cannot show. Its holders lose their disks, so they renew nothing.

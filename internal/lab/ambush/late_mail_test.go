@@ -53,7 +53,7 @@ func TestLateCopiesRaiseTheCountOfAListedItem(t *testing.T) {
 	w.deliver(item, away...)
 	w.run(7 * w.Genesis.Epoch)
 	w.setApart()
-	w.await("a count of 7", 2*w.Genesis.Epoch, func() bool { return w.count(item) == 7 })
+	w.await("a count of 7", 2*w.Genesis.Epoch, func() bool { return w.shownCount(item) == 7 })
 }
 
 // The relay takes more in the cut than it may in any three epochs. One item in each second completes a count.
@@ -77,7 +77,7 @@ func TestAllOfALargeRelaysMailFromALongCutCounts(t *testing.T) {
 	w.run(4 * w.Genesis.Epoch)
 	w.setApart()
 	if !w.within(time.Minute, func() bool {
-		unlisted = slices.DeleteFunc(unlisted, func(item evidence.Item) bool { return w.count(item) == 4 })
+		unlisted = slices.DeleteFunc(unlisted, func(item evidence.Item) bool { return w.shownCount(item) == 4 })
 		return len(unlisted) == 0
 	}) {
 		t.Errorf("%d of %d items were never listed", len(unlisted), seconds)

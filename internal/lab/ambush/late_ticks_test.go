@@ -48,7 +48,7 @@ func relayWithLateTicks(t *testing.T, every time.Duration, shared int) {
 			w.deliver(items[len(items)-1], relay, 1, 2, 3)
 		}
 		for second, item := range items {
-			_, is := w.peers[watcher].List().Certified(item)
+			_, is := w.peers[watcher].List().Lookup(item)
 			listed[second] = listed[second] || is
 		}
 		if w.stale(relay) {

@@ -307,6 +307,7 @@ func (s *stage) checkList() {
 	if _, listed := list.Certified(s.rare); listed {
 		s.Error("the rare item is listed")
 	}
+	s.wantShown(s.honest[:1], s.campaigns...)
 }
 
 // False votes show only where an honest juror proposes.

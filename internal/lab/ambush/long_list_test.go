@@ -109,4 +109,7 @@ func TestAPeerThatCatchesUpByHashKeepsWhatItShowedAndServesNoFalseCertificate(t 
 	if _, listed := a.peers[victim].List().Certified(framed.Item); listed {
 		t.Error("it lists what no head names")
 	}
+	if shown := a.peers[victim].List().Len(); shown != len(items) {
+		t.Errorf("in the end it shows %d of %d items", shown, len(items))
+	}
 }

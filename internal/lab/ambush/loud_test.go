@@ -140,7 +140,7 @@ func TestLiarsCannotKeepAListedItemsCountAtFour(t *testing.T) {
 	a.shareClaims(item)
 
 	count := func(item evidence.Item) int {
-		entry, _ := a.peers[a.honest[0]].List().Certified(item)
+		entry, _ := a.peers[a.honest[0]].List().Lookup(item)
 		return entry.Count
 	}
 	// A sample of 16 is too small for 25%, so this asks only for a full sample's worth.
@@ -186,7 +186,7 @@ func TestLoudLiarsWhoJoinAnItemHoldNothingBack(t *testing.T) {
 				return cmp.Compare(a.Report(item, y, 1).Ticket(), a.Report(item, x, 1).Ticket())
 			})
 			a.deliver(item, unlucky[:tc.holders]...)
-			count := func() int { e, _ := a.peers[a.honest[0]].List().Certified(item); return e.Count }
+			count := func() int { e, _ := a.peers[a.honest[0]].List().Lookup(item); return e.Count }
 			if !a.within(2*epoch, func() bool { flood(); return a.flagged(item, a.honest...) }) {
 				t.Fatalf("not listed: %v", a.verdicts(item, a.honest...))
 			}

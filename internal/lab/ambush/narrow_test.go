@@ -33,7 +33,7 @@ func TestLiarsWhoSignOnlyListingsKeepNoCountLow(t *testing.T) {
 	item := a.item(evidence.Stamp)
 	a.deliver(item, a.honest...)
 	low := func(id roster.ID) bool {
-		e, _ := a.peers[id].List().Certified(item)
+		e, _ := a.peers[id].List().Lookup(item)
 		return e.Count < len(a.honest)
 	}
 	a.await("every honest peer has the whole count", a.Genesis.Epoch, func() bool { return !slices.ContainsFunc(a.honest, low) })

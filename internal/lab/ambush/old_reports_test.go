@@ -81,7 +81,7 @@ func TestLateReportsMeetThoseThatHaveExpired(t *testing.T) {
 				w, item := cutPastTheWindow(t, scheme)
 				meanwhile(w, item)
 				w.setApart()
-				w.await("the listing", 4*w.Genesis.Epoch, func() bool { return w.certified(item, 0) })
+				w.await("the listing", 4*w.Genesis.Epoch, func() bool { return w.flagged(item, 0) })
 				if e, _ := w.peers[0].List().Certified(item); e.Count != 4 || !w.Counts(1, e.HeldIn()) {
 					t.Errorf("it is listed as %+v", e)
 				}
@@ -114,7 +114,7 @@ func TestLateReportsMeetThoseThatExpiredBeforeARosterVersion(t *testing.T) {
 	w.change(w.Next(w.epoch() + 2))
 	w.run(8 * w.Genesis.Epoch)
 	w.setApart()
-	w.await("the listing", 8*w.Genesis.Epoch, func() bool { return w.certified(item, 0) })
+	w.await("the listing", 8*w.Genesis.Epoch, func() bool { return w.flagged(item, 0) })
 }
 
 // The relay is dropped in a cut of 80 epochs, and returns under a new id. Its old stamp's renewal is lost on every path.
@@ -147,7 +147,7 @@ func TestAFormerIdsStampCountsThoughItsRenewalIsLost(t *testing.T) {
 			w.peers[back].log = w.peers[relay].log
 			w.restart(back)
 			w.setApart()
-			w.await("the listing", 6*epoch, func() bool { return w.certified(item, asker) })
+			w.await("the listing", 6*epoch, func() bool { return w.flagged(item, asker) })
 		})
 	}
 }
@@ -190,7 +190,7 @@ func TestAFurtherCopyListsALapsedItemAfterItsRelayWasAway(t *testing.T) {
 			if play(w, item); w.certified(item, asker) {
 				t.Fatal("it is listed before the copy has been sent")
 			}
-			w.await("the second listing", 20*time.Second, func() bool { return w.certified(item, asker) })
+			w.await("the second listing", 20*time.Second, func() bool { return w.flagged(item, asker) })
 			if w.run(7 * w.Genesis.Epoch); w.certified(item, asker) {
 				t.Error("the second listing does not lapse")
 			}

@@ -97,6 +97,6 @@ func TestLiarsWhoEchoLateKeepNoCountOfTheirCommitteeLow(t *testing.T) {
 	w.bury(item, liars)
 	for _, held := range []int{4, 6, 12} {
 		w.deliver(item, holders[:held]...)
-		w.await("the count", 2*w.Genesis.Epoch, func() bool { return 4*w.count(item) >= 3*held })
+		w.await("the count", 2*w.Genesis.Epoch, func() bool { return 4*w.shownCount(item) >= 3*held })
 	}
 }

@@ -75,7 +75,7 @@ func TestEntriesThatALiarListsFirstSinkNoRecount(t *testing.T) {
 	}
 
 	listed, began := first[0].Item, n.elapsed
-	for n.deliver(item, honest[4:]...); n.count(item) < len(honest); {
+	for n.deliver(item, honest[4:]...); n.shownCount(item) < len(honest); {
 		if n.elapsed-began > rulestest.Epoch/2 {
 			t.Fatalf("after half an epoch the count is %d of %d", n.count(item), len(honest))
 		}

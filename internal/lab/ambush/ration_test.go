@@ -176,7 +176,7 @@ func TestLargeRelaysAreCountedBehindAFlood(t *testing.T) {
 	shared := n.item(evidence.Claim, 0)
 	n.deliver(shared, append(large, flooders)...)
 	n.during(10*time.Second, n.flood)
-	n.await("their campaign to be counted", 20*time.Second, func() bool { return n.count(shared) == len(large)+1 })
+	n.await("their campaign to be counted", 20*time.Second, func() bool { return n.shownCount(shared) == len(large)+1 })
 }
 
 // Liars send many claims that no two of them share, and then claim real campaigns.
@@ -200,7 +200,7 @@ func TestFloodersCannotSinkACampaignByClaimingIt(t *testing.T) {
 		n.deliver(item, honest...)
 	}
 	n.await("all 60 campaigns to be listed with their honest holders", 64*time.Second, func() bool {
-		return !slices.ContainsFunc(campaigns, func(item evidence.Item) bool { return n.count(item) < len(honest) })
+		return !slices.ContainsFunc(campaigns, func(item evidence.Item) bool { return n.shownCount(item) < len(honest) })
 	})
 }
 
@@ -216,5 +216,5 @@ func TestASecondProofHasHoldersThatTheJuryMayHear(t *testing.T) {
 	}
 	n.run(time.Second)
 	n.deliver(item, honest...)
-	n.await("a listing", 16*time.Second, func() bool { return n.count(item) >= len(honest) })
+	n.await("a listing", 16*time.Second, func() bool { return n.shownCount(item) >= len(honest) })
 }

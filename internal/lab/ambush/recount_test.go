@@ -38,6 +38,12 @@ func TestARecountHasTimeToFailOnceWithinAnEpoch(t *testing.T) {
 				return p.id > 2 && !p.paused && e.Count < 7
 			}
 			w.await("every member to have the count", epoch-time.Second, func() bool { return failed && !slices.ContainsFunc(w.peers, low) })
+			w.await("every member to show it", w.lease(), func() bool {
+				return !slices.ContainsFunc(w.peers, func(p *node) bool {
+					e, _ := p.List().Lookup(item)
+					return p.id > 2 && !p.paused && e.Count < 7
+				})
+			})
 		})
 	}
 }
@@ -119,7 +125,7 @@ func TestAJuryWorksOffABacklogOfRecounts(t *testing.T) {
 	stall.Lift()
 	lifted := w.elapsed
 	w.await("every count", 45*time.Second, func() bool {
-		items = slices.DeleteFunc(items, func(item evidence.Item) bool { return w.count(item) == holders })
+		items = slices.DeleteFunc(items, func(item evidence.Item) bool { return w.shownCount(item) == holders })
 		return len(items) == 0
 	})
 	if t.Logf("it took %v, and a voter was sent %d recounts", w.elapsed-lifted, sent.Count); sent.Count > campaigns*5/4 {
@@ -148,7 +154,7 @@ func TestLateJuriesAreNotEachSentTheBacklogOfRecounts(t *testing.T) {
 	w.run(2*epoch + 5*time.Second - w.elapsed)
 	stall.Lift()
 	w.await("every count", epoch/2, func() bool {
-		return !slices.ContainsFunc(items, func(item evidence.Item) bool { return w.count(item) < holders })
+		return !slices.ContainsFunc(items, func(item evidence.Item) bool { return w.shownCount(item) < holders })
 	})
 	idle, last := sent[2]/len(w.jury.Jurors), sent[3]/len(w.jury.Jurors)
 	if t.Logf("the mean juror was sent %d recounts in the second epoch, and %d in the third", idle, last); idle > campaigns/4 || last > campaigns*5/4 {

@@ -64,7 +64,7 @@ func TestReportsThatHaveSlidAreCountedInFull(t *testing.T) {
 	}))
 	w.save(item, honest[4:holders]...)
 	w.await("the full count", 2*w.Genesis.Epoch, func() bool {
-		entry, _ := w.peers[honest[0]].List().Certified(item)
+		entry, _ := w.peers[honest[0]].List().Lookup(item)
 		return entry.Count >= holders*15/16
 	})
 }

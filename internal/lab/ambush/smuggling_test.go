@@ -86,7 +86,7 @@ func TestADripOfForgeriesHoldsNoCountDown(t *testing.T) {
 		}
 		w.run(every)
 	}
-	if entry, _ := w.peers[w.honest[0]].List().Certified(item); 4*entry.Count < 3*len(w.honest) {
+	if entry, _ := w.peers[w.honest[0]].List().Lookup(item); 4*entry.Count < 3*len(w.honest) {
 		t.Errorf("promise 1: an item with %d honest holders has a count of %d after two epochs", len(w.honest), entry.Count)
 	}
 }
@@ -105,7 +105,7 @@ func TestAForgeryOfALaterEpochShortensNoListing(t *testing.T) {
 			w.run(step)
 		}
 	}
-	if w.runInto(5, time.Second); w.count(item) == 0 {
+	if w.runInto(5, time.Second); w.shownCount(item) == 0 {
 		t.Error("its reports count in epoch 3, and its listing has lapsed in epoch 5")
 	}
 }

@@ -169,7 +169,7 @@ func TestALateVersionMakesNothingPopularThatOnlyLiarsClaimed(t *testing.T) {
 	w.honest = w.honest[:20]
 	w.runInto(4, time.Second)
 	w.deliver(framed, w.liars...)
-	w.await("the count", w.Genesis.Epoch*3/4, func() bool { return w.count(framed) == 12 && w.allSay(client.Reported, framed) })
+	w.await("the count", w.Genesis.Epoch*3/4, func() bool { return w.shownCount(framed) == 12 && w.allSay(client.Reported, framed) })
 	w.change(next)
 	w.run(time.Second)
 	w.restart(0)

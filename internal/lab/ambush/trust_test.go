@@ -85,8 +85,9 @@ func TestTheOnlyStampOfASecondSourceIsInEveryProof(t *testing.T) {
 		return !slices.ContainsFunc(items, func(item evidence.Item) bool { return w.certifiedAt(item, w.honest...) < len(w.honest) })
 	})
 	w.await("the recounts", 20*time.Second, func() bool {
-		return !slices.ContainsFunc(items, func(item evidence.Item) bool { return w.count(item) != 57 })
+		return !slices.ContainsFunc(items, func(item evidence.Item) bool { return w.shownCount(item) != 57 })
 	})
+	w.wantShown(w.honest, items...)
 }
 
 // Among 100 the bar is 35, and the rungs are 32, 34 and 36. The last holder comes when the members have just recounted.
@@ -106,4 +107,5 @@ func TestClaimsArePopularAsSoonAsLiarsCouldNotHaveMadeThem(t *testing.T) {
 	came := w.elapsed
 	w.await("it to be popular", params.RecountEvery(rulestest.Epoch)/3, func() bool { return w.certifiedAt(item, w.honest...) == len(w.honest) })
 	t.Logf("that took %v", w.elapsed-came)
+	w.wantShown(w.honest, item)
 }

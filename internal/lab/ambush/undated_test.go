@@ -32,7 +32,7 @@ func TestAClaimTakenAtAStartWithAWrongClockCounts(t *testing.T) {
 			n.peers[holder].ahead = 0
 			n.run(2 * time.Second)
 			t.Logf("in epoch %d the holder dated its claim in epoch %d", n.Genesis.EpochAt(n.wall()), dated)
-			n.await("the listing", 2*rulestest.Epoch, func() bool { return n.count(item) > 0 })
+			n.await("the listing", 2*rulestest.Epoch, func() bool { return n.shownCount(item) > 0 })
 		})
 	}
 }

@@ -120,6 +120,7 @@ func TestLiarsCannotListOldMailAtItsHoldersExpense(t *testing.T) {
 	if !a.within(5*time.Second, func() bool { flood(); return a.certified(item, a.honest...) }) {
 		t.Errorf("5 s after its delivery a campaign is %v", a.verdicts(item, a.honest...))
 	}
+	a.await("it to be shown", a.lease(), func() bool { flood(); return a.flagged(item, a.honest...) })
 }
 
 // The reports are saved, but no jury works again until they are old.
@@ -167,4 +168,5 @@ func TestLiarsPayForTheOldCampaignsThatTheyRenew(t *testing.T) {
 	if !a.within(5*time.Second, func() bool { flood(); return a.certified(item, a.honest...) }) {
 		t.Errorf("5 s after its delivery a campaign is %v", a.verdicts(item, a.honest...))
 	}
+	a.await("it to be shown", a.lease(), func() bool { flood(); return a.flagged(item, a.honest...) })
 }

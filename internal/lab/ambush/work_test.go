@@ -62,7 +62,7 @@ func TestFetchedJunkCannotFillATick(t *testing.T) {
 			if t.Logf("the member checked %d signatures in one tick", most); most > mostPerTick {
 				t.Errorf("that is over %d", mostPerTick)
 			}
-			if entry, _ := n.peers[member].List().Certified(campaign); 5*entry.Count < 4*peers {
+			if entry, _ := n.peers[member].List().Lookup(campaign); 5*entry.Count < 4*peers {
 				t.Errorf("the campaign is listed with %d holders of %d", entry.Count, peers)
 			}
 		})
