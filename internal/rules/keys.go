@@ -79,3 +79,12 @@ func (v *Version) RelayOf(holder roster.ID) roster.ID {
 	}
 	return v.Roster.LatestID(holder)
 }
+
+// HadLeft says whether an id was off the roster by an epoch.
+func (v *Version) HadLeft(id roster.ID, epoch uint64) bool {
+	if _, seated := v.Layout.Place(id); seated {
+		return false
+	}
+	last, _ := lo.Last(v.keysOf(id))
+	return last.until <= epoch
+}

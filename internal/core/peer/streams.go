@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/gossip"
@@ -35,8 +34,7 @@ type counting struct {
 	answered    []Tally
 	resigning   resigning
 	strain      strain
-	// refusedUntil is a little after the last refusal of mail.
-	refusedUntil time.Duration
+	room        room
 }
 
 // counters are a term's roles in the plane. They are unset if the peer is not on its roster.
@@ -251,7 +249,7 @@ func (p *Peer) describeMail(s *Status) {
 	counted := p.plane.Status()
 	late, _ := p.plane.Late(params.LongestWait(p.cfg.Genesis.Epoch))
 	s.PendingReports, s.HeldBack = counted.Unsaved+len(p.undated.has), late+p.undated.closed.Len()
-	s.Refusing = p.stuffed() || p.now.Mono < p.refusedUntil
+	s.Refusing = p.stuffed() || p.now.Mono < p.room.refusedUntil
 	s.Counters["reports_saved"] = counted.Saved
 	s.LogDamaged = s.LogDamaged || p.shelves.Damaged()
 	s.Queues = append(s.Queues, flow.Queue{Name: "shelves", Bytes: int(p.shelves.Bytes())})

@@ -7,7 +7,6 @@ package peer
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/samber/lo"
@@ -71,20 +70,6 @@ func (p *Peer) stuffed() bool {
 	return len(p.undated.has) >= params.MaxUndated || p.shelves.Bytes() >= p.plane.Budget
 }
 
-// Screen refuses a batch while too much of the peer's mail has waited too long for receipts. One that is cut off owes no deadline, and takes all that it can keep.
-func (p *Peer) Screen(now clock.Time, batch []evidence.Item, _ int) error {
-	p.advance(now)
-	late, taken := p.plane.Late(plane.SealLife)
-	backedUp := p.now.Connected && late > max(params.MailPerSecond, taken/2)
-	isNew := func(item evidence.Item) bool { return item != "" && !p.holds(nil, item, p.now.Epoch) }
-	if !backedUp && !p.stuffed() || !slices.ContainsFunc(batch, isNew) {
-		return nil
-	}
-	p.counts.refusedMail++
-	p.refusedUntil = now.Mono + params.PressedFor
-	return &Refusal{}
-}
-
 // Hasten has an item's reports ask for their receipts at once.
 func (p *Peer) Hasten(item evidence.Item) { p.plane.Hasten(item) }
 
@@ -96,9 +81,10 @@ func (p *Peer) isAskable(epoch uint64) bool {
 // Report returns the peer's report of an item that is held in an epoch: one that is saved, if it has several.
 func (p *Peer) Report(item evidence.Item, epoch uint64) (Report, bool) {
 	var held []Report
+	governs := p.rulesOf(max(p.counted.version(), p.rosters.At(epoch).Version)) // It may have retired a source.
 	for dated := epoch; p.isAskable(epoch) && dated > 0 && dated+rules.Hold > epoch; dated-- {
 		for _, h := range p.plane.Own(item, dated) {
-			if p.counted.rules.CheckAccepted(h.Report) == nil {
+			if governs.CheckAccepted(h.Report) == nil {
 				held = append(held, p.reportOf(h, dated))
 			}
 		}

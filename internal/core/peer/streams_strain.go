@@ -9,6 +9,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/plane/prover"
 	"tallyfold.org/tallyfold/internal/core/route"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -91,15 +92,25 @@ func (p *Peer) weighBacklog() {
 	late, _ := p.plane.Late(params.Overdue(epoch))
 	p.fromOutage = p.fromOutage && (p.now.Mono < p.cutAt+params.Fresh || late > 0)
 	p.behind, p.feed.Standing.Behind = p.fromOutage && late > params.Overlap, false
-	j := t.juror(p.now.Epoch)
-	if j == nil || !p.now.Connected || !p.now.Pressed {
-		return
-	}
-	// Liars can make their items look ordinary to members, and loud to the jury.
-	if waited, payers := t.prover.Behind(p.now); payers != nil && j.Ordinary(p.now, payers) {
+	if j := t.juror(p.now.Epoch); j != nil && p.now.Connected {
 		const nextLook = params.Heartbeat * 3 / 2 // on a full machine
+		waited := p.unlisted().Longest
 		p.behind = p.behind || waited >= params.Overdue(epoch)
 		// The others may have listed it while the peer was cut off.
 		p.feed.Standing.Behind = min(waited, p.now.Mono-p.cutAt) >= params.Deadline(epoch)-nextLook && !j.StandsBy()
 	}
+}
+
+// unlisted returns what waits for the list, if the peer's machine is full. Liars can make their items look
+// ordinary to members, and loud to the jury. So those must be ordinary to the peer's juror too, if it is one.
+func (p *Peer) unlisted() prover.Backlog {
+	t := p.counted
+	if !t.seated() || !p.now.Pressed {
+		return prover.Backlog{}
+	}
+	b := t.prover.Backlog(p.now)
+	if j := t.juror(p.now.Epoch); j != nil && b.Items > 0 && !j.Ordinary(p.now, b.Payers) {
+		return prover.Backlog{}
+	}
+	return b
 }

@@ -119,6 +119,11 @@ func (d dossier) holders(countedIn uint64) (holders []holder) {
 		h.payer = v.Payer(h.relay, !h.fresh)
 		kept = append(kept, h)
 	}
+	// A peer that has left may not know it, so its reports still add to others. But the expelled list nothing by themselves.
+	hadLeft := func(h holder) bool { return v.HadLeft(h.relay, lo.LastOrEmpty(places[h.relay]).Epoch) }
+	if lo.EveryBy(kept, hadLeft) {
+		return nil
+	}
 	return kept
 }
 

@@ -28,7 +28,7 @@ import (
 
 // Prover is the role under one roster version.
 type Prover struct {
-	// InForce says that its version is. Otherwise it only answers requests: the next prover finds its items by a sweep.
+	// InForce says that its version is. Otherwise it only finishes what it has begun, while its juries still sit.
 	InForce bool
 	// Silent has a bit for each jury whose proofs go to the stand-by too.
 	Silent uint64
@@ -43,7 +43,7 @@ type Prover struct {
 	watches map[evidence.Item]*watch
 	reviews role.Waits[review]
 	sweep   sweep
-	waits   flow.FIFO[*wait]
+	waits   []*wait       // the longest first
 	places  []shelf.Place // lent to each look at the index
 
 	ration *flow.Ration
@@ -203,7 +203,7 @@ func (p *Prover) Resend(now role.Moment) {
 func (p *Prover) Tick(now role.Moment, juries func(epoch uint64) []*rules.Jury) (out []wire.Message) {
 	p.tickedAt = now.Mono
 	p.endWaits(now)
-	if !now.Connected || !p.InForce {
+	if !now.Connected {
 		return nil
 	}
 	for rows := 4 * now.Budget(params.TickReports); rows > 0; {
@@ -215,7 +215,9 @@ func (p *Prover) Tick(now role.Moment, juries func(epoch uint64) []*rules.Jury) 
 			rows -= p.review(now, r.watch)
 		}
 	}
-	p.sweepOn(now)
+	if p.InForce {
+		p.sweepOn(now)
+	}
 	return p.serve(now, juries)
 }
 
@@ -234,9 +236,7 @@ func (p *Prover) review(now role.Moment, w *watch) (rows int) {
 	}
 	d := p.look(w)
 	if due, found := p.due(now, d); found {
-		payers := p.quietest(due)
-		p.noteWait(now, w, due, payers)
-		p.enqueue(now, &turn{w, payers}, p.queueFor(w, due))
+		p.enqueue(now, &turn{w, p.quietest(due)}, p.queueFor(w, due))
 	}
 	return len(d.places)
 }

@@ -70,6 +70,7 @@ func (p *Prover) serve(now role.Moment, juries func(epoch uint64) []*rules.Jury)
 			t.turn = nil
 			d := p.look(t.watch).readFor(p.juryEpoch(now, 0) + 1) // It may be handed to the next jury.
 			if next, found := p.due(now, d); found {
+				p.noteWait(now, d, next)
 				out = append(out, p.prove(now, d, next, juries)...)
 			}
 			rows -= 1 + *d.read

@@ -6,7 +6,11 @@ package prover
 // Only ordinary items count, or junk would make peers stale.
 
 import (
+	"slices"
+	"sort"
 	"time"
+
+	"github.com/samber/lo"
 
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
@@ -22,17 +26,28 @@ type wait struct {
 	since  time.Duration
 }
 
-// noteWait takes a plan that is due.
-func (p *Prover) noteWait(now role.Moment, w *watch, due plan, payers []roster.ID) {
+// noteWait takes a plan that has been read, and is being proved.
+func (p *Prover) noteWait(now role.Moment, d dossier, due plan) {
+	w, payers := d.watch, p.quietest(due)
 	if w.wait != nil && !p.isListed(w.wait.least) || due.doubtful || !p.isOrdinary(now, payers) {
 		return
 	}
 	least := due.Entry
-	if !due.urgent() {
-		least.Count = (3*least.Count + 3) / 4
+	least.CountedIn = min(least.CountedIn, d.newest()) // An entry for a later epoch only makes a listing last.
+	if !due.crosses {
+		count, _ := d.highest(due.all, due.CountedIn)
+		least.Count = (3*count + 3) / 4
 	}
-	w.wait = &wait{watch: w, least: least, payers: payers, since: w.grownAt}
-	p.waits.Push(w.wait)
+	w.wait = &wait{watch: w, least: least, payers: payers, since: dueSince(now, w, due)}
+	place := sort.Search(len(p.waits), func(i int) bool { return p.waits[i].since > w.wait.since })
+	p.waits = slices.Insert(p.waits, place, w.wait)
+}
+
+// dueSince returns when an item got its last holder. On full machines a report is long on its way, which only
+// its date shows. Liars can choose that, so it is believed only as far as the way can have taken.
+func dueSince(now role.Moment, w *watch, due plan) time.Duration {
+	last := lo.Latest(lo.Map(rowsOf(due.all), func(r row, _ int) time.Time { return r.Date() })...)
+	return lo.Clamp(now.Mono-now.Wall.Sub(last), w.grownAt-now.Slow(params.Idle), w.grownAt)
 }
 
 func (p *Prover) isOrdinary(now role.Moment, payers []roster.ID) bool {
@@ -41,19 +56,28 @@ func (p *Prover) isOrdinary(now role.Moment, payers []roster.ID) bool {
 
 // endWaits leaves in front the first that is not over.
 func (p *Prover) endWaits(now role.Moment) {
-	for room := 4 * params.TickReports; room > 0 && p.waits.Len() > 0; room-- {
-		first := p.waits.Front()
-		if first.watch.wait == first && !p.isListed(first.least) && p.isOrdinary(now, first.payers) {
+	for room := 4 * params.TickReports; room > 0 && len(p.waits) > 0; room-- {
+		first := p.waits[0]
+		unlisted := !p.isListed(first.least) && p.list.Sure(first.least.CountedIn)
+		if first.watch.wait == first && unlisted && p.isOrdinary(now, first.payers) {
 			return
 		}
-		p.waits.Pop()
+		p.waits[0], p.waits = nil, p.waits[1:]
 	}
 }
 
-// Behind returns for how long an item has waited for its listing or its count, and who holds it.
-func (p *Prover) Behind(now role.Moment) (waited time.Duration, payers []roster.ID) {
-	if p.waits.Len() == 0 {
-		return 0, nil
+// Backlog is what waits for the list.
+type Backlog struct {
+	// Items is about how many do. The first has waited for Longest, and Payers are its quietest holders.
+	Items   int
+	Longest time.Duration
+	Payers  []roster.ID
+}
+
+// Backlog returns that of the ordinary items.
+func (p *Prover) Backlog(now role.Moment) Backlog {
+	if len(p.waits) == 0 {
+		return Backlog{}
 	}
-	return now.Mono - p.waits.Front().since, p.waits.Front().payers
+	return Backlog{len(p.waits), now.Mono - p.waits[0].since, p.waits[0].payers}
 }
