@@ -179,25 +179,6 @@ func TestStaleMatesServeAMemberThatCatchesUp(t *testing.T) {
 	n.awaitTallied(victim, 1, 10*time.Second)
 }
 
-// A liar can give each member different junk. Were it passed on, each would store them all.
-func TestForgeriesAreNotPassedOnAmongMates(t *testing.T) {
-	for name, repeats := range map[string]int{"alone": 0, "among repeats": rules.MaxBatchReports - 1} {
-		t.Run(name, func(t *testing.T) {
-			n := start(t)
-			liar, member := n.Layout.At(0, 0), n.Layout.At(0, 1)
-			old := []evidence.Report{n.deliverOne(n.item(evidence.Stamp, 0), liar)}
-			n.run(8 * time.Second)
-			passed := n.Watch(scene.Batches).MayBeIdle()
-			for range 10 {
-				n.slip(liar, member, append(slices.Repeat(old, repeats), n.forgery(n.item(evidence.Stamp, 0), liar))...)
-			}
-			if n.run(5 * time.Second); passed.Bytes > 0 {
-				t.Errorf("honest members sent each other %d bytes of it", passed.Bytes)
-			}
-		})
-	}
-}
-
 func TestATrueBatchGivenToOneMemberIsPassedOn(t *testing.T) {
 	n := start(t)
 	liar := n.Layout.At(0, 0)

@@ -153,7 +153,7 @@ func TestATallyHasAReportWhoseHonestKeepersAreDown(t *testing.T) {
 	item, home := w.claimAt(0), w.Layout.Members(0)
 	liars, keepers, outside := home[:5], home[5:9], w.others(2, home)
 	w.Drop(scene.Reports|scene.Batches, scene.Not(scene.To(home[:9]...)))
-	w.saveQuickly(item, outside[0])
+	w.save(item, outside[0])
 	w.kill(append(slices.Clone(keepers), outside[0])...)
 	w.LiftAll()
 	w.miscount(liars, 0)

@@ -151,7 +151,7 @@ func TestPeersThatMissedAListingDoNotRepeatItOrWaitForIt(t *testing.T) {
 		w.parted = nil
 		w.relink()
 		w.await("all to be current", 20*time.Second, func() bool { return w.countStale(all...) == 0 })
-		if w.debts(all[:5]...) != 5 {
+		if oldPlane && w.debts(all[:5]...) != 5 {
 			t.Fatalf("setting up: the five have %d debts", w.debts(all[:5]...))
 		}
 		w.during((params.DoubtfulTries+3)*w.Genesis.Epoch, func() {

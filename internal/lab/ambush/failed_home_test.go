@@ -21,7 +21,8 @@ func TestOneLiarCannotHideAFailedHome(t *testing.T) {
 			w.run(time.Second)
 			liar := receipt.Origin
 			w.kill(slices.DeleteFunc(home, func(id roster.ID) bool { return id == liar })...)
-			w.Drop(scene.Routed, scene.To(liar))
+			oldPlaneOnly(w.Drop(scene.Routed, scene.To(liar)))
+			w.keepFrom(item, liar).MayBeIdle()
 			w.acts = func() {
 				if replays && w.elapsed%time.Second == 0 {
 					w.say(liar, *receipt, holders[0])

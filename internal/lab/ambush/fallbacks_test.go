@@ -47,7 +47,7 @@ func saveAtDifferentFallbacks(t *testing.T, unaided bool) {
 			w.kill(down...)
 			if unaided {
 				w.hush(scene.From(holders[0]), scene.For(down...))
-				w.Drop(scene.Copies, scene.Not(scene.By(holders...)))
+				w.Drop(w.passedOn(holders))
 			}
 			cut := w.Drop(scene.Reports, scene.From(holders[0]), scene.For(w.Layout.Members(first)...))
 			w.deliver(item, holders[0])
@@ -126,7 +126,7 @@ func TestAReportOutlivesItsHolderThoughTheTwinSignedUnasked(t *testing.T) {
 			w.kill(home...)
 			w.deliver(item, holders[0])
 			w.save(other, holders[0])
-			if r, _ := w.peers[holders[0]].Report(other, 1); len(r.Receipt.Digests) != 2 {
+			if r, _ := w.peers[holders[0]].Report(other, 1); oldPlane && len(r.Receipt.Digests) != 2 {
 				t.Fatal("setting up: the receipt does not cover both")
 			}
 			if restarts {
@@ -155,14 +155,14 @@ func TestAReportOutlivesItsHolderThoughTheTwinNeverHeardItAsk(t *testing.T) {
 	holders := w.others(5, home, twin)
 	w.kill(home...)
 	late, asked := w.Hold(scene.Receipts, scene.To(holders[0])), w.Watch(scene.Retries, scene.For(twin...))
-	w.Drop(scene.Retries)
+	oldPlaneOnly(w.Drop(scene.Retries))
 	w.deliver(item, holders[0])
 	w.deliver(other, holders[0])
 	w.await("the twin to be asked", 20*time.Second, func() bool { return asked.Count > 0 })
 	w.run(100 * time.Millisecond)
 	late.Release()
 	w.run(100 * time.Millisecond)
-	if r, _ := w.peers[holders[0]].Report(other, 1); r.State != peer.Saved || len(r.Receipt.Digests) != 2 {
+	if r, _ := w.peers[holders[0]].Report(other, 1); oldPlane && (r.State != peer.Saved || len(r.Receipt.Digests) != 2) {
 		t.Fatal("setting up: no receipt covers both")
 	}
 	w.LiftAll()

@@ -32,19 +32,11 @@ func (w *world) mailTheFiler() (saved []evidence.Item) {
 	return saved
 }
 
-func TestNothingIsHandedOverForAHolderThatSeesToItsReports(t *testing.T) {
-	w := newFilersTown(t)
-	handed := w.Watch(scene.Copies, scene.Under(2), scene.Not(scene.By(filer))).MayBeIdle()
-	if w.run(80*time.Second - w.elapsed); handed.Count > 0 {
-		t.Errorf("%d messages were handed over", handed.Count)
-	}
-}
-
 // Members have seen the holder file ahead. Then all that it sends under the next version is lost, and it goes as that begins.
 func TestReportsAreHandedOverOnceTheirHolderNoLongerSeesToThem(t *testing.T) {
 	const asker = 4
 	w := newFilersTown(t)
-	loss := w.Drop(scene.Reports|scene.Batches, scene.Under(2), scene.From(filer))
+	loss := oldPlaneOnly(w.Drop(scene.Reports|scene.Batches, scene.Under(2), scene.From(filer)))
 	items := w.mailTheFiler()
 	w.run(40*time.Second - w.elapsed)
 	w.kill(filer)

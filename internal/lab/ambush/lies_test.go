@@ -43,6 +43,7 @@ func (w *world) proof(item evidence.Item, holders []roster.ID) rules.Proof {
 // signedCount returns a member's answer to a question, with any count.
 func (w *world) signedCount(member roster.ID, question wire.Message, count int) wire.Message {
 	a := liar.SignCount(w.Version, w.Key(member), question.Period, rulestest.Must(readQuestion(question.Body)), count)
+	a = w.plausible(a, member, question.Period)
 	return wire.Message{Kind: wire.Answer, Period: question.Period, Body: a.Pack()}.Along(question.Path, member, question.Origin)
 }
 

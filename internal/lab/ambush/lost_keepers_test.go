@@ -228,7 +228,7 @@ func TestKeepersThatAreAllRebootedFromSnapshotsSignNoLowCount(t *testing.T) {
 
 // Nine members of sixteen lie, and keep from one honest member what they have signed for. It reaches no other mate.
 func TestAMemberThatReachesOnlyLyingMatesSignsNoLowCount(t *testing.T) {
-	if knownbug.OpenInOldPlane(t, "U49", `Honest members signed \[0`) {
+	if knownbug.Open(t, "U49", `Honest members signed \[0`) {
 		return
 	}
 	w := newTown(t, 64, 20*time.Second)

@@ -18,6 +18,8 @@ import (
 
 // This file has all that the scenes know of the old counting plane's messages.
 
+const oldPlane = true
+
 type (
 	question  = inquiry.Question
 	reckoning = inquiry.Answer
@@ -47,9 +49,6 @@ func (taps) flushTaps()                                    {}
 func (w *world) boundFor(members ...roster.ID) scene.If {
 	return both(scene.Reports, scene.For(members...))
 }
-
-// sentBy picks a holder's reports on each link of their way.
-func (w *world) sentBy(holder roster.ID) scene.If { return both(scene.Reports, scene.By(holder)) }
 
 // offer has a liar tell a mate of reports that do not exist, and of some true ones. It returns what serves those.
 func (w *world) offer(liar, mate roster.ID, phantoms int, reports ...evidence.Report) (serve func()) {
@@ -167,4 +166,28 @@ func (w *world) sayThatAllDiffers(holder, liar roster.ID, check wire.Message) {
 // hush has liars make the checks on some paths seem to have found that all is well. They need only keep them, since no answer says so.
 func (w *world) hush(checks ...scene.Matcher) {
 	w.Drop(append(checks, scene.Checks, scene.Not(scene.Detoured))...)
+}
+
+// plausible has nothing to do, since these counts name no holders.
+func (w *world) plausible(a reckoning, _ roster.ID, _ wire.Period) reckoning { return a }
+
+// vouches says whether one of matesVouch says that its sender has caught up.
+func (w *world) vouches(m wire.Message) bool { return m.Body[1] == 1 }
+
+// wasLiedTo says whether a liar's false reports have reached a peer.
+func (w *world) wasLiedTo(id roster.ID) bool { return w.status(id).Counters["bans"] > 0 }
+
+// confine has a holder's reports reach only some members.
+func (w *world) confine(holder roster.ID, members []roster.ID) {
+	w.Drop(scene.Reports, scene.By(holder), scene.Not(scene.For(members...)))
+}
+
+// passedOn picks what keepers send to an item's other committees.
+func (w *world) passedOn(holders []roster.ID) scene.If {
+	return both(scene.Copies, scene.Not(scene.By(holders...)))
+}
+
+// onPaths picks what holders send on some of their paths, and asks for no receipt.
+func (w *world) onPaths(picks func(holder roster.ID, path int) bool) scene.If {
+	return func(_, _ roster.ID, m wire.Message) bool { return scene.Copies.Has(m) && picks(m.Origin, m.Path) }
 }

@@ -348,3 +348,180 @@ func TestAStrandedHolderFindsANewDetour(t *testing.T) {
 	w.save(item, others[:3]...)
 	w.wantListed(item, others[3], 4)
 }
+
+// The receipt names one report as often as a receipt can.
+func TestALiarCannotHaveAHolderFloodItsCommittee(t *testing.T) {
+	n, liar, holder := swallowed(t)
+	r := n.deliverOne(n.item(evidence.Stamp, 0), holder)
+	n.run(step)
+	resent := map[int]int{} // by committee
+	n.LiftAll()
+	n.Delay(3*time.Second, scene.Batches) // So the home's members lack the report when they are probed.
+	n.Watch(scene.Reports, scene.From(holder)).Do(func(_, _ roster.ID, m wire.Message) { resent[n.committee(m.To)] += len(reportsIn(m)) })
+	digests := slices.Repeat([][32]byte{r.Digest()}, rules.MaxBatchReports)
+	n.say(liar, n.paddedReceipt(holder, digests, n.Layout.Members(0)[:n.Layout.Majority(0)]).Along(0, liar, holder), holder)
+	n.run(26 * time.Second)
+	if n.status(holder).Counters["reports_saved"] == 0 {
+		t.Fatal("setting up: the holder has not taken the receipt")
+	}
+	twin := n.Assign(r.Item).Committee(1)
+	if resent[0] == 0 || max(resent[0], resent[twin]) > len(n.mates(liar)) || resent[3-twin] > 0 {
+		t.Errorf("one report was sent again so many times, by committee: %v", resent)
+	}
+}
+
+// A liar on a path can repeat a report in any guise, and in its holder's name. Only the holder's ask earns a receipt, and none a batch.
+func TestARepeatIsNeverBatched(t *testing.T) {
+	const span = 20 * time.Second
+	n := start(t)
+	member, liar, holder := n.Layout.At(0, 0), n.Layout.At(1, 0), n.Layout.At(1, 1)
+	report, turns := n.report(n.item(evidence.Stamp, 0), holder), int(span/params.Turn(n.Genesis.Epoch))
+	batches := n.Watch(scene.Batches, scene.From(member), scene.To(n.Layout.At(0, 1)))
+	receipts := n.Watch(scene.Receipts, scene.From(member))
+	for i, tc := range []struct {
+		as                    scene.Purpose
+		origin                roster.ID
+		batches, mostReceipts int
+	}{{scene.FirstTries, holder, 1, 1}, {scene.Copies, holder, 0, 0}, {scene.Retries, liar, 0, 0}, {scene.Retries, holder, 0, turns}} {
+		batches.Count, receipts.Count = 0, 0
+		n.during(span, func() { n.say(liar, n.packed(tc.as, report).Along(0, tc.origin, member), member) })
+		if batches.Count != tc.batches || receipts.Count > tc.mostReceipts {
+			t.Errorf("case %d: 200 messages from peer %d made %d batches and %d receipts", i, tc.origin, batches.Count, receipts.Count)
+		}
+	}
+
+	// The liar's repeats have used up neither the holder's own ask, nor a later one on its link, which may be honest.
+	for _, link := range []roster.ID{holder, liar} {
+		n.run(5 * time.Second)
+		receipts.Count = 0
+		n.say(link, n.packed(scene.Retries, report).Along(0, holder, member), member)
+		n.await("a receipt, with no new batch", 6*time.Second, func() bool { return receipts.Count == 1 && batches.Count == 0 })
+	}
+}
+
+// A liar gives each member the report first, each in another batch, and keeps the members too busy to fetch each other's.
+// No seal of those is ever signed, and no other committee gives receipts.
+func TestAReportIsSavedThoughEachMemberHasItInABatchThatNoOtherHas(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item, holder, _ := w.ownPath()
+	home, other := w.Layout.Members(0), w.claimAt(0)
+	liar := home[len(home)-1]
+	w.Drop(scene.Fetches, scene.OfReports)
+	w.Drop(scene.Receipts, scene.Not(scene.By(home[:len(home)-1]...))).MayBeIdle()
+	w.Drop(scene.Reports, scene.To(liar)).MayBeIdle()
+	report := w.deliverOne(item, holder)
+	for _, member := range w.mates(liar) {
+		reports := []evidence.Report{report, w.report(w.claimAt(0), liar)}
+		slices.SortFunc(reports, func(a, b evidence.Report) int { return int(a.Holder) - int(b.Holder) })
+		w.say(liar, w.packed(scene.Batches, reports...), member)
+	}
+	w.deliver(other, holder)
+	w.await("its other report to be saved", 3*time.Second, func() bool { return w.saved(other, holder) })
+	if w.run(3 * time.Second); w.saved(item, holder) {
+		t.Fatal("setting up: the liar's batches held nothing up")
+	}
+	w.save(item, holder)
+}
+
+// A holder may die as soon as it says saved. Here each is a neighbour of the twin's members, so no carrier makes their copies.
+func TestAReportHasLeftForItsTwinBeforeItIsCalledSaved(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item := w.claimAt(0)
+	twin := w.Layout.Members(w.Assign(item).Committee(1))
+	for _, holder := range w.others(5, w.firstCommittees(item, 2)) {
+		copies := w.Watch(scene.Copies, scene.From(holder), scene.For(twin...))
+		if w.save(item, holder); copies.Count < w.Roster.Sizes.Paths {
+			t.Errorf("peer %d says saved, and has sent its twin %d copies", holder, copies.Count)
+		}
+		w.run(7200 * time.Millisecond)
+	}
+}
+
+// A liar can give each member different junk. Were it passed on, each would store them all.
+func TestForgeriesAreNotPassedOnAmongMates(t *testing.T) {
+	for name, repeats := range map[string]int{"alone": 0, "among repeats": rules.MaxBatchReports - 1} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t)
+			liar, member := n.Layout.At(0, 0), n.Layout.At(0, 1)
+			old := []evidence.Report{n.deliverOne(n.item(evidence.Stamp, 0), liar)}
+			n.run(8 * time.Second)
+			passed := n.Watch(scene.Batches).MayBeIdle()
+			for range 10 {
+				n.slip(liar, member, append(slices.Repeat(old, repeats), n.forgery(n.item(evidence.Stamp, 0), liar))...)
+			}
+			if n.run(5 * time.Second); passed.Bytes > 0 {
+				t.Errorf("honest members sent each other %d bytes of it", passed.Bytes)
+			}
+		})
+	}
+}
+
+// A member comes back with an empty disk, and its mates' batches take two rounds to come.
+func TestHoldersDoNotRefillAMemberWhoseMatesAreDoingSo(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	member, holders := w.Layout.At(0, 0), w.others(8, w.Layout.Members(0))
+	for _, holder := range holders {
+		w.save(w.claimAt(0), holder)
+	}
+	w.run(6 * time.Second)
+	w.Delay(8*time.Second, scene.Batches, scene.To(member))
+	w.Watch(scene.Checks, scene.Arriving, scene.To(member))
+	copies := w.Watch(scene.Copies, scene.Arriving, scene.To(member)).MayBeIdle()
+	w.wipe(member)
+	if w.awaitTallied(member, len(holders), 10*time.Second); copies.Count > 0 {
+		t.Errorf("it was sent %d copies", copies.Count)
+	}
+}
+
+func TestNothingIsHandedOverForAHolderThatSeesToItsReports(t *testing.T) {
+	w := newFilersTown(t)
+	handed := w.Watch(scene.Copies, scene.Under(2), scene.Not(scene.By(filer))).MayBeIdle()
+	if w.run(80*time.Second - w.elapsed); handed.Count > 0 {
+		t.Errorf("%d messages were handed over", handed.Count)
+	}
+}
+
+// A third of the twin is down, and the home lists the item. The next fallback must not become a third keeper of everything.
+func TestReportsThatSlideForNothingAreNotBatched(t *testing.T) {
+	w := newTown(t, 130, 20*time.Second)
+	item := w.claimAt(0)
+	twin, next := w.Layout.Members(w.Assign(item).Committee(1)), w.Layout.Members(w.Assign(item).Committee(2))
+	holders := w.others(8, twin)
+	w.kill(twin[:len(twin)/3]...)
+	copies := w.Watch(scene.Copies, scene.Arriving, scene.To(next...))
+	batches := w.Watch(scene.Batches|scene.Shares, scene.From(next...)).MayBeIdle()
+	w.save(item, holders...)
+	if w.run(2 * w.Genesis.Epoch); batches.Count > 0 || copies.Count != len(holders)*(len(twin)/3) {
+		t.Errorf("the next fallback got %d copies, and sent %d batches and shares", copies.Count, batches.Count)
+	}
+}
+
+// As in TestLiarsCannotSwampAJuryWithTheWindowsOldCampaigns, but a liar was among each campaign's holders, and renews its stamp.
+func TestLiarsPayForTheOldCampaignsThatTheyRenew(t *testing.T) {
+	t.Parallel()
+	const epoch = 30 * time.Second
+	a := newArena(t, 34, epoch, func(s *roster.Sizes) { s.PlannedListings, s.Window.Seconds = 4, 3600 })
+	a.run(3 * epoch)
+	flood := func() {
+		for range a.honest {
+			proof := rules.Proof{Item: a.item(evidence.Stamp), CountedIn: a.epoch()}
+			liar := a.liars[a.items%len(a.liars)]
+			proof.Reports = []evidence.Report{a.Report(proof.Item, liar, 1).Renew(a.Version.Network, a.Key(liar), a.wall())}
+			for i := range 3 {
+				proof.Reports = append(proof.Reports, a.Report(proof.Item, a.honest[(a.items+i)%len(a.honest)], 1))
+			}
+			slices.SortFunc(proof.Reports, func(x, y evidence.Report) int { return int(x.Holder) - int(y.Holder) })
+			a.say(liar, a.Message(proof, a.epoch()), a.honest...)
+		}
+	}
+	a.during(2*epoch, flood)
+	if listed := a.peers[a.honest[0]].List().Entries(); listed == 0 || listed > a.items/5 {
+		t.Errorf("liars list %d of %d items", listed, a.items)
+	}
+	item := a.item(evidence.Stamp)
+	a.deliver(item, a.honest[:4]...)
+	if !a.within(5*time.Second, func() bool { flood(); return a.certified(item, a.honest...) }) {
+		t.Errorf("5 s after its delivery a campaign is %v", a.verdicts(item, a.honest...))
+	}
+	a.await("it to be shown", a.lease(), func() bool { flood(); return a.flagged(item, a.honest...) })
+}

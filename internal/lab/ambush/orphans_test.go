@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/knownbug"
-	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -19,7 +18,7 @@ func (w *world) orphan(reaches func(honest, twin []roster.ID) []roster.ID) (item
 	honest, liars := home[:len(home)-w.Layout.Majority(0)], home[len(home)-w.Layout.Majority(0):]
 	others = w.others(5, home, twin)
 	holder, reached = others[0], reaches(honest, twin)
-	w.Drop(w.sentBy(holder), scene.Not(w.boundFor(slices.Concat(liars, reached)...)))
+	w.confine(holder, slices.Concat(liars, reached))
 	w.bury(item, liars)
 	w.save(item, holder)
 	w.await("the report to arrive", time.Second, func() bool {
@@ -60,18 +59,4 @@ func TestAReportThatOnlyLiarsHaveOutlivesItsHolder(t *testing.T) {
 	item, holder, _, others := w.orphan(func(_, _ []roster.ID) []roster.ID { return nil })
 	w.run(5 * time.Second)
 	w.wantHolder(others[3], item, 1, holder)
-}
-
-// A holder may die as soon as it says saved. Here each is a neighbour of the twin's members, so no carrier makes their copies.
-func TestAReportHasLeftForItsTwinBeforeItIsCalledSaved(t *testing.T) {
-	w := newTown(t, 64, 20*time.Second)
-	item := w.claimAt(0)
-	twin := w.Layout.Members(w.Assign(item).Committee(1))
-	for _, holder := range w.others(5, w.firstCommittees(item, 2)) {
-		copies := w.Watch(scene.Copies, scene.From(holder), scene.For(twin...))
-		if w.save(item, holder); copies.Count < w.Roster.Sizes.Paths {
-			t.Errorf("peer %d says saved, and has sent its twin %d copies", holder, copies.Count)
-		}
-		w.run(7200 * time.Millisecond)
-	}
 }

@@ -44,7 +44,7 @@ func TestForgeriesCloseNoHonestPath(t *testing.T) {
 			for _, victim := range victims {
 				n.say(liar, n.packed(scene.FirstTries, n.forgery(item, victim)).Along(path, victim, member), member)
 			}
-			if n.run(step); n.status(member).Counters["bans"] == 0 {
+			if n.run(step); !n.wasLiedTo(member) {
 				t.Fatal("the forgeries never came")
 			}
 			for _, victim := range victims {

@@ -36,8 +36,10 @@ func TestASavedReportOutlivesACrashJustAfter(t *testing.T) {
 	honest, liars := w.seated(2, w.strangers(holder, 2)[:len(home)/3])
 	others := w.others(4, home, []roster.ID{holder})
 	w.bury(item, liars)
-	w.pause(true, honest...) // They are a tenth of a second farther away than the liars.
-	w.deliver(item, holder)
+	w.pause(true, honest...)                // They are a tenth of a second farther away than the liars.
+	if w.deliver(item, holder); !oldPlane { // Its receipt waits for the next sync, unless a client does.
+		w.peers[holder].Hasten(item)
+	}
 	w.await("the receipt", 200*time.Millisecond, func() bool { return w.saved(item, holder) })
 	w.kill(honest...)
 	w.pause(false, honest...)
@@ -78,7 +80,7 @@ func (w *world) strand() (item evidence.Item, holder roster.ID, liars []roster.I
 	liars = append(liars, carriers...)
 	// An earlier item shows which neighbours the holder takes for its detours.
 	earlier := w.claimAt(home)
-	w.Watch(scene.From(holder), scene.Detoured, scene.For(honest...)).Do(func(_, to roster.ID, _ wire.Message) {
+	oldPlaneOnly(w.Watch(scene.From(holder), scene.Detoured, scene.For(honest...))).Do(func(_, to roster.ID, _ wire.Message) {
 		if !slices.Contains(liars, to) {
 			liars = append(liars, to)
 		}
@@ -90,30 +92,13 @@ func (w *world) strand() (item evidence.Item, holder roster.ID, liars []roster.I
 	return w.claimAt(home), holder, liars, carriers[0]
 }
 
-// A member comes back with an empty disk, and its mates' batches take two rounds to come.
-func TestHoldersDoNotRefillAMemberWhoseMatesAreDoingSo(t *testing.T) {
-	w := newTown(t, 64, 20*time.Second)
-	member, holders := w.Layout.At(0, 0), w.others(8, w.Layout.Members(0))
-	for _, holder := range holders {
-		w.save(w.claimAt(0), holder)
-	}
-	w.run(6 * time.Second)
-	w.Delay(8*time.Second, scene.Batches, scene.To(member))
-	w.Watch(scene.Checks, scene.Arriving, scene.To(member))
-	copies := w.Watch(scene.Copies, scene.Arriving, scene.To(member)).MayBeIdle()
-	w.wipe(member)
-	if w.awaitTallied(member, len(holders), 10*time.Second); copies.Count > 0 {
-		t.Errorf("it was sent %d copies", copies.Count)
-	}
-}
-
 // Liars are one short of a majority of the home. The member on the holder's own path makes it up, and loses its disk before any other honest one has its batch.
 func TestASavedReportOutlivesItsOnlyHonestSignersDisk(t *testing.T) {
 	w := newTown(t, 36, 20*time.Second)
 	item, home, holder := w.claimAt(0), w.Layout.Members(0), w.Layout.At(1, 0)
 	signer, liars, rest := home[0], home[1:w.Layout.Majority(0)], home[w.Layout.Majority(0):]
 	others := w.others(4, home, []roster.ID{holder})
-	unheard := w.Drop(scene.Shares|scene.Batches, scene.To(rest...), scene.Naming(item))
+	unheard := oldPlaneOnly(w.Drop(scene.Shares|scene.Batches, scene.To(rest...), scene.Naming(item)))
 	w.pause(true, rest...)
 	w.save(item, holder)
 	w.wipe(append([]roster.ID{signer}, liars...)...) // So the liars deny it too.

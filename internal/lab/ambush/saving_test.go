@@ -49,27 +49,6 @@ func TestEveryReportUnderALiarsReceiptIsSentAgain(t *testing.T) {
 	}
 }
 
-// The receipt names one report as often as a receipt can.
-func TestALiarCannotHaveAHolderFloodItsCommittee(t *testing.T) {
-	n, liar, holder := swallowed(t)
-	r := n.deliverOne(n.item(evidence.Stamp, 0), holder)
-	n.run(step)
-	resent := map[int]int{} // by committee
-	n.LiftAll()
-	n.Delay(3*time.Second, scene.Batches) // So the home's members lack the report when they are probed.
-	n.Watch(scene.Reports, scene.From(holder)).Do(func(_, _ roster.ID, m wire.Message) { resent[n.committee(m.To)] += len(reportsIn(m)) })
-	digests := slices.Repeat([][32]byte{r.Digest()}, rules.MaxBatchReports)
-	n.say(liar, n.paddedReceipt(holder, digests, n.Layout.Members(0)[:n.Layout.Majority(0)]).Along(0, liar, holder), holder)
-	n.run(26 * time.Second)
-	if n.status(holder).Counters["reports_saved"] == 0 {
-		t.Fatal("setting up: the holder has not taken the receipt")
-	}
-	twin := n.Assign(r.Item).Committee(1)
-	if resent[0] == 0 || max(resent[0], resent[twin]) > len(n.mates(liar)) || resent[3-twin] > 0 {
-		t.Errorf("one report was sent again so many times, by committee: %v", resent)
-	}
-}
-
 // Only the last of six committees gives receipts. A holder finds it, and before long goes straight there.
 func TestOneSoundCommitteeSavesEveryReport(t *testing.T) {
 	const sound = 5
@@ -157,7 +136,7 @@ func TestOtherCommitteesReportsAreNotStored(t *testing.T) {
 			n.say(liar, n.packed(scene.Batches, n.report(item, peers-1)), member)
 		}
 	}
-	if n.run(time.Second); n.status(member).TalliedReports > 0 || n.status(member).Counters["bans"] == 0 {
+	if n.run(time.Second); n.status(member).TalliedReports > 0 || !n.wasLiedTo(member) {
 		t.Error("the member took a report that belongs elsewhere")
 	}
 }

@@ -1,7 +1,6 @@
 package ambush
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -11,35 +10,6 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
-
-// A liar on a path can repeat a report in any guise, and in its holder's name. Only the holder's ask earns a receipt, and none a batch.
-func TestARepeatIsNeverBatched(t *testing.T) {
-	const span = 20 * time.Second
-	n := start(t)
-	member, liar, holder := n.Layout.At(0, 0), n.Layout.At(1, 0), n.Layout.At(1, 1)
-	report, turns := n.report(n.item(evidence.Stamp, 0), holder), int(span/params.Turn(n.Genesis.Epoch))
-	batches := n.Watch(scene.Batches, scene.From(member), scene.To(n.Layout.At(0, 1)))
-	receipts := n.Watch(scene.Receipts, scene.From(member))
-	for i, tc := range []struct {
-		as                    scene.Purpose
-		origin                roster.ID
-		batches, mostReceipts int
-	}{{scene.FirstTries, holder, 1, 1}, {scene.Copies, holder, 0, 0}, {scene.Retries, liar, 0, 0}, {scene.Retries, holder, 0, turns}} {
-		batches.Count, receipts.Count = 0, 0
-		n.during(span, func() { n.say(liar, n.packed(tc.as, report).Along(0, tc.origin, member), member) })
-		if batches.Count != tc.batches || receipts.Count > tc.mostReceipts {
-			t.Errorf("case %d: 200 messages from peer %d made %d batches and %d receipts", i, tc.origin, batches.Count, receipts.Count)
-		}
-	}
-
-	// The liar's repeats have used up neither the holder's own ask, nor a later one on its link, which may be honest.
-	for _, link := range []roster.ID{holder, liar} {
-		n.run(5 * time.Second)
-		receipts.Count = 0
-		n.say(link, n.packed(scene.Retries, report).Along(0, holder, member), member)
-		n.await("a receipt, with no new batch", 6*time.Second, func() bool { return receipts.Count == 1 && batches.Count == 0 })
-	}
-}
 
 // ownPath returns an item, a holder outside its home, and the member of the home on that holder's own path.
 func (w *world) ownPath() (item evidence.Item, holder, member roster.ID) {
@@ -71,34 +41,10 @@ func TestARestartedCommitteeGivesAReceiptFromItsLog(t *testing.T) {
 	w.restart(home...)
 	lost.Lift()
 	w.Drop(scene.Receipts, scene.Not(scene.By(home...))).MayBeIdle()
-	batches := w.Watch(scene.Batches, scene.From(home...)).MayBeIdle()
+	batches := w.Watch(matesServe, scene.From(home...)).MayBeIdle()
 	if w.save(item, holder); batches.Count > 0 {
 		t.Errorf("%d more batches were sent", batches.Count)
 	}
-}
-
-// A liar gives each member the report first, each in another batch, and keeps the members too busy to fetch each other's.
-// No seal of those is ever signed, and no other committee gives receipts.
-func TestAReportIsSavedThoughEachMemberHasItInABatchThatNoOtherHas(t *testing.T) {
-	w := newTown(t, 64, 20*time.Second)
-	item, holder, _ := w.ownPath()
-	home, other := w.Layout.Members(0), w.claimAt(0)
-	liar := home[len(home)-1]
-	w.Drop(scene.Fetches, scene.OfReports)
-	w.Drop(scene.Receipts, scene.Not(scene.By(home[:len(home)-1]...))).MayBeIdle()
-	w.Drop(scene.Reports, scene.To(liar)).MayBeIdle()
-	report := w.deliverOne(item, holder)
-	for _, member := range w.mates(liar) {
-		reports := []evidence.Report{report, w.report(w.claimAt(0), liar)}
-		slices.SortFunc(reports, func(a, b evidence.Report) int { return int(a.Holder) - int(b.Holder) })
-		w.say(liar, w.packed(scene.Batches, reports...), member)
-	}
-	w.deliver(other, holder)
-	w.await("its other report to be saved", 3*time.Second, func() bool { return w.saved(other, holder) })
-	if w.run(3 * time.Second); w.saved(item, holder) {
-		t.Fatal("setting up: the liar's batches held nothing up")
-	}
-	w.save(item, holder)
 }
 
 // A liar seals a batch that it has shown to nobody, beside one that it has.

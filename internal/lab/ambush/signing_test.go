@@ -273,8 +273,8 @@ func TestAMemberWithAFailedDiskNeitherSignsNorVouches(t *testing.T) {
 	failed, outside := home[0], w.others(2, home)
 	w.peers[failed].Synced(errors.New("no space left on device"))
 	w.save(item, outside[0])
-	w.Watch(scene.Vouchers, scene.OfReports, scene.From(failed)).Do(func(_, _ roster.ID, m wire.Message) {
-		if m.Body[1] == 1 {
+	w.Watch(matesVouch, scene.From(failed)).Do(func(_, _ roster.ID, m wire.Message) {
+		if w.vouches(m) {
 			t.Error("it tells a mate that it has caught up")
 		}
 	})

@@ -8,7 +8,6 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // usurpers returns liars who hold an item's home, and as many seats elsewhere as makes them a third.
@@ -59,8 +58,8 @@ func TestReportsThatHaveSlidAreCountedInFull(t *testing.T) {
 	w.usurp(item, liars, dead)
 	w.save(item, honest[:4]...)
 	w.wantListed(item, honest[0], 4)
-	w.Drop(scene.Copies, scene.If(func(_, _ roster.ID, m wire.Message) bool {
-		return (slices.Index(honest, m.Origin)+m.Path)%3 == 0 // Among so few peers, some paths have no liar.
+	w.Drop(w.onPaths(func(holder roster.ID, path int) bool {
+		return (slices.Index(honest, holder)+path)%3 == 0 // Among so few peers, some paths have no liar.
 	}))
 	w.save(item, honest[4:holders]...)
 	w.await("the full count", 2*w.Genesis.Epoch, func() bool {
@@ -69,30 +68,13 @@ func TestReportsThatHaveSlidAreCountedInFull(t *testing.T) {
 	})
 }
 
-// A third of the twin is down, and the home lists the item. The next fallback must not become a third keeper of everything.
-func TestReportsThatSlideForNothingAreNotBatched(t *testing.T) {
-	w := newTown(t, 130, 20*time.Second)
-	item := w.claimAt(0)
-	twin, next := w.Layout.Members(w.Assign(item).Committee(1)), w.Layout.Members(w.Assign(item).Committee(2))
-	holders := w.others(8, twin)
-	w.kill(twin[:len(twin)/3]...)
-	copies := w.Watch(scene.Copies, scene.Arriving, scene.To(next...))
-	batches := w.Watch(scene.Batches|scene.Shares, scene.From(next...)).MayBeIdle()
-	w.save(item, holders...)
-	if w.run(2 * w.Genesis.Epoch); batches.Count > 0 || copies.Count != len(holders)*(len(twin)/3) {
-		t.Errorf("the next fallback got %d copies, and sent %d batches and shares", copies.Count, batches.Count)
-	}
-}
-
 // Each path brings two of the four holders, so no member alone has enough to wake the item.
 func TestReportsThatSlideOnDifferentPathsMeet(t *testing.T) {
 	w := newTown(t, 130, 20*time.Second)
 	item := w.claimAt(0)
 	liars, dead, honest := w.usurpers(item, 2)
 	w.usurp(item, liars, dead)
-	w.Drop(scene.Copies, scene.If(func(_, _ roster.ID, m wire.Message) bool {
-		return (slices.Index(honest, m.Origin)+m.Path)%2 == 0
-	}))
+	w.Drop(w.onPaths(func(holder roster.ID, path int) bool { return (slices.Index(honest, holder)+path)%2 == 0 }))
 	w.save(item, honest[:4]...)
 	w.wantListed(item, honest[4], 4)
 }

@@ -4,6 +4,7 @@ package ambush
 
 import (
 	"slices"
+	"time"
 
 	"github.com/samber/lo"
 
@@ -17,6 +18,8 @@ import (
 )
 
 // This file has all that the scenes know of the messages of the counting plane of streams.
+
+const oldPlane = false
 
 type (
 	question  = plane.Question
@@ -45,7 +48,8 @@ var (
 // One changes nothing until the test does so.
 type taps struct {
 	splices map[[2]roster.ID]*splice.Splice
-	spoken  [][2]roster.ID // those that the test has spoken through
+	forged  map[roster.ID]bool // the followers that have been sent anything through those that are spoken
+	spoken  [][2]roster.ID     // those that the test has spoken through
 }
 
 // mostTapped spares the largest worlds, in which no test speaks so.
@@ -53,7 +57,7 @@ const mostTapped = 200
 
 func (w *world) tapOf(server, follower roster.ID) *splice.Splice {
 	if w.splices == nil {
-		w.splices = map[[2]roster.ID]*splice.Splice{}
+		w.splices, w.forged = map[[2]roster.ID]*splice.Splice{}, map[roster.ID]bool{}
 	}
 	link := [2]roster.ID{server, follower}
 	if w.splices[link] == nil {
@@ -92,6 +96,7 @@ func (w *world) tapSaid(from, to roster.ID, m wire.Message) bool {
 func (w *world) flushTaps() {
 	for _, link := range w.spoken {
 		for _, m := range w.splices[link].Flush() {
+			w.forged[link[1]] = true
 			_ = w.frame(link[0], link[1], m.AppendTo(nil))
 		}
 	}
@@ -156,16 +161,6 @@ func (w *world) boundFor(members ...roster.ID) scene.If {
 	}
 }
 
-// sentBy picks a holder's reports on each link of their way. A page of names is picked only as it leaves the holder.
-func (w *world) sentBy(holder roster.ID) scene.If {
-	return func(from, _ roster.ID, m wire.Message) bool {
-		own := func(r plane.Row) bool {
-			return r.HasBody() && r.Report.Holder == holder || from == holder && r.Marks&plane.Own != 0
-		}
-		return scene.Reports.Has(m) && slices.ContainsFunc(rowsIn(m), own)
-	}
-}
-
 func namesOf(reports []evidence.Report) []plane.Name {
 	return lo.Map(reports, func(r evidence.Report, _ int) plane.Name { return plane.NameOf(r) })
 }
@@ -213,4 +208,55 @@ func (w *world) hush(...scene.Matcher) {}
 func (w *world) check(int) wire.Message {
 	w.turn++
 	return w.message(wire.Question, plane.Question{Nonce: uint64(w.turn), Item: rulestest.Must(evidence.NewItem(evidence.Claim, make([]byte, evidence.MinFingerprintBytes)))}.Pack())
+}
+
+// plausible has a false count name true holders, as far as there are any. The asker would otherwise not take it.
+func (w *world) plausible(a reckoning, member roster.ID, asked wire.Period) reckoning {
+	holders := lo.Filter(w.running(), func(id roster.ID, _ int) bool { _, holds := w.peers[id].Report(a.Item, asked.Epoch); return holds })
+	if len(holders) >= a.Testimony.Count {
+		a.Testimony.Holders = holders[:a.Testimony.Count]
+		a.Signature = w.Version.Network.Sign(w.Key(member), plane.TestimonyDomain, a.Testified(asked))
+	}
+	return a
+}
+
+// vouches says whether a Level says that its sender has all of the first epoch.
+func (w *world) vouches(m wire.Message) bool {
+	level := rulestest.Must(plane.ReadLevel(m.Body))
+	return level.Call > 0 && level.Under(w.Roster).Own <= epoch
+}
+
+// wasLiedTo says whether a liar's false reports have reached a peer. It verifies an Ask only in its next seal.
+func (w *world) wasLiedTo(id roster.ID) bool {
+	return w.within(3*time.Second, func() bool { return w.forged[id] || w.peers[id].signatures.failed > 0 })
+}
+
+// confine has a holder's reports reach only some members, and the mates who carry them there.
+func (w *world) confine(holder roster.ID, members []roster.ID) {
+	carriers := w.Layout.Members(w.committee(holder))
+	w.Drop(scene.If(func(from, to roster.ID, m wire.Message) bool {
+		if !slices.ContainsFunc(reportsIn(m), func(r evidence.Report) bool { return r.Holder == holder }) {
+			return false
+		}
+		if m.Routed {
+			return !slices.Contains(members, m.To)
+		}
+		return slices.Contains(carriers, from) && !slices.Contains(carriers, to) && !slices.Contains(members, to)
+	}))
+}
+
+// passedOn picks what keepers send to an item's other committees. That is all but what the holders' committees carry.
+func (w *world) passedOn(holders []roster.ID) scene.If {
+	return func(from, _ roster.ID, m wire.Message) bool {
+		carries := slices.ContainsFunc(holders, func(id roster.ID) bool { return w.committee(id) == w.committee(from) })
+		return scene.Copies.Has(m) && !carries
+	}
+}
+
+// onPaths picks what holders send on some of their paths, and asks for no receipt.
+func (w *world) onPaths(picks func(holder roster.ID, path int) bool) scene.If {
+	return func(from, to roster.ID, m wire.Message) bool {
+		_, seat := w.place(to)
+		return scene.Copies.Has(m) && slices.ContainsFunc(rowsIn(m), func(r plane.Row) bool { return r.Marks&plane.Own != 0 }) && picks(from, seat)
+	}
 }

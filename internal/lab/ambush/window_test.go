@@ -140,33 +140,3 @@ func TestMailThatWasSavedEarlyInALongOutageIsListed(t *testing.T) {
 		t.Error("the listing never lapses")
 	}
 }
-
-// As in TestLiarsCannotSwampAJuryWithTheWindowsOldCampaigns, but a liar was among each campaign's holders, and renews its stamp.
-func TestLiarsPayForTheOldCampaignsThatTheyRenew(t *testing.T) {
-	t.Parallel()
-	const epoch = 30 * time.Second
-	a := newArena(t, 34, epoch, func(s *roster.Sizes) { s.PlannedListings, s.Window.Seconds = 4, 3600 })
-	a.run(3 * epoch)
-	flood := func() {
-		for range a.honest {
-			proof := rules.Proof{Item: a.item(evidence.Stamp), CountedIn: a.epoch()}
-			liar := a.liars[a.items%len(a.liars)]
-			proof.Reports = []evidence.Report{a.Report(proof.Item, liar, 1).Renew(a.Version.Network, a.Key(liar), a.wall())}
-			for i := range 3 {
-				proof.Reports = append(proof.Reports, a.Report(proof.Item, a.honest[(a.items+i)%len(a.honest)], 1))
-			}
-			slices.SortFunc(proof.Reports, func(x, y evidence.Report) int { return int(x.Holder) - int(y.Holder) })
-			a.say(liar, a.Message(proof, a.epoch()), a.honest...)
-		}
-	}
-	a.during(2*epoch, flood)
-	if listed := a.peers[a.honest[0]].List().Entries(); listed == 0 || listed > a.items/5 {
-		t.Errorf("liars list %d of %d items", listed, a.items)
-	}
-	item := a.item(evidence.Stamp)
-	a.deliver(item, a.honest[:4]...)
-	if !a.within(5*time.Second, func() bool { flood(); return a.certified(item, a.honest...) }) {
-		t.Errorf("5 s after its delivery a campaign is %v", a.verdicts(item, a.honest...))
-	}
-	a.await("it to be shown", a.lease(), func() bool { flood(); return a.flagged(item, a.honest...) })
-}

@@ -56,7 +56,7 @@ func TestFetchedJunkCannotFillATick(t *testing.T) {
 				signatures.checked = 0
 				n.tick()
 			}
-			if n.status(member).Counters["bans"] == 0 {
+			if !n.wasLiedTo(member) {
 				t.Fatal("the junk never came")
 			}
 			if t.Logf("the member checked %d signatures in one tick", most); most > mostPerTick {
@@ -89,7 +89,7 @@ func TestOffersOfNothingCostNothingOnceTaken(t *testing.T) {
 		n.offer(liar, victim, offersEach)
 	}
 	// Or the liars' honest inventories would take the announcements back.
-	n.Drop(scene.Vouchers, scene.From(liars...))
+	oldPlaneOnly(n.Drop(scene.Vouchers, scene.From(liars...)))
 	after := idleTick()
 	if t.Logf("an idle tick took %v before, and %v after", before, after); after > dearerAtMost*before {
 		t.Error("the offers go on costing")
