@@ -24,7 +24,6 @@ import (
 	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // Start is what a peer knows of its disk when it starts.
@@ -217,64 +216,6 @@ func (p *Plane) budget() params.Work { return params.Work(p.now.Budget(int(tickW
 // busy says that messages should wait for their links' slots, and so share frames.
 func (p *Plane) busy() bool { return p.eager.Tokens(p.now.Mono) <= 0 }
 
-// Take takes one of the plane's messages, of which it keeps no bytes. A routed one must be for this peer.
-// It returns the work that this causes, and false if no honest peer would have made the message.
-func (p *Plane) Take(now role.Moment, from roster.ID, m wire.Message) (work params.Work, honest bool) {
-	p.now = now
-	switch l := p.links[from]; {
-	case m.Version != p.version():
-		return 0, true
-	case !m.Routed && (l == nil || !l.up):
-		return 0, true
-	case !m.Routed:
-		return 0, p.takeFromLink(l, m)
-	case !p.seated():
-		return 0, true
-	}
-	switch m.Kind {
-	case Ask:
-		return p.takeAsk(m)
-	case wire.Receipt:
-		return p.takeReceipt(m)
-	case wire.Question:
-		return p.takeQuestion(m)
-	case wire.Answer:
-		return p.takeAnswer(m)
-	}
-	return 0, false
-}
-
-func (p *Plane) takeFromLink(l *link, m wire.Message) (honest bool) {
-	switch m.Kind {
-	case Hello:
-		return taking(m.Body, ReadHello, func(h HelloBody) { p.takeHello(l, h) })
-	case Ack:
-		return taking(m.Body, ReadAck, func(a AckBody) { p.takeAck(l, a) })
-	case Want:
-		return taking(m.Body, ReadNames, func(n Names) { p.takeWant(l, m.Epoch, n) })
-	case Page:
-		return taking(slices.Clone(m.Body), ReadPage, func(page PageBody) { p.takePage(l, m.Epoch, page) })
-	case Bodies:
-		return taking(slices.Clone(m.Body), ReadBodies, func(b BodiesBody) { p.takeBodies(l, m.Epoch, b) })
-	case Level:
-		return taking(m.Body, ReadLevel, func(body LevelBody) { p.takeLevel(l, body) })
-	case wire.Seal:
-		return taking(m.Body, ReadNames, func(n Names) { p.takeSeal(l, m.Epoch, n) })
-	case wire.Signature:
-		return p.takeSignature(l, slices.Clone(m.Body))
-	}
-	return false
-}
-
-// taking passes on a body that can be read, and says whether it could.
-func taking[T any](body []byte, read func([]byte) (T, error), take func(T)) bool {
-	value, err := read(body)
-	if err == nil {
-		take(value)
-	}
-	return err == nil
-}
-
 // Tick does what is due, within its budget.
 func (p *Plane) Tick(now role.Moment) Output {
 	p.now = now
@@ -347,45 +288,4 @@ func (p *Plane) tendLinks() {
 			p.acknowledge(l, inSlot)
 		}
 	}
-}
-
-// Status is for operators.
-type Status struct {
-	// CaughtUp says that the member has all that it can get from its mates. Until then Awaited has those that are silent.
-	CaughtUp bool
-	Awaited  []roster.ID
-	// LostUntil is the first epoch whose tallies the member can vouch for, if it has lost reports for good. Otherwise it is 0.
-	LostUntil uint64
-	// Unsaved is how many own reports have no receipt. Saved counts those that have got one since the start.
-	Unsaved int
-	Saved   uint64
-	// Held is how many own reports are dated in this epoch or the last.
-	Held int
-}
-
-// Status describes the plane.
-func (p *Plane) Status() Status {
-	s := Status{Saved: p.saved}
-	for _, epoch := range []uint64{p.now.Epoch - 1, p.now.Epoch} {
-		if i, found := p.search(epoch); found && p.open(p.tables[i]) {
-			s.Held += p.tables[i].held
-		}
-	}
-	for _, t := range p.owing {
-		s.Unsaved += t.unsaved
-	}
-	if !p.seated() {
-		return s
-	}
-	e := p.era()
-	since := max(e.Own, e.Doubt, e.Away, p.vouched)
-	vouches := since <= p.seat.Rules.FirstCounted(p.now.Epoch)
-	s.CaughtUp = vouches || p.heardAll && since != Never
-	if s.CaughtUp && !vouches {
-		s.LostUntil = since + p.seat.Rules.Reach()
-	}
-	if !s.CaughtUp {
-		s.Awaited = slices.DeleteFunc(slices.Clone(p.seat.Router.Mates), p.heard)
-	}
-	return s
 }

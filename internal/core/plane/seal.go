@@ -1,6 +1,6 @@
 package plane
 
-// This file is the member's part in receipts: rule 7.
+// This file seals the reports that a member is asked about, and sends their receipts: rules 7 and 8.
 
 import (
 	"cmp"
@@ -47,16 +47,6 @@ type ownSeal struct {
 	mark       store.Mark
 	signatures []rules.Signature
 	heard      map[roster.ID]bool
-}
-
-// awaitedSeal is a mate's. Once all its reports are logged it has a root, and is signed when the log is safe up to mark.
-type awaitedSeal struct {
-	Names
-	epoch  uint64
-	came   time.Duration
-	lookAt time.Duration
-	root   []byte
-	mark   store.Mark
 }
 
 // newRation returns so many times a sealer's. That is enough for the asks of one relay at its limit.
@@ -207,81 +197,6 @@ func Batches(v *rules.Version, committee int, reports []evidence.Report) (batche
 		batches = append(batches, batch)
 	}
 	return batches
-}
-
-func (p *Plane) takeSeal(l *link, epoch uint64, names Names) {
-	if l.mate && len(l.seals) < 2*maxSeals {
-		l.seals = append(l.seals, &awaitedSeal{Names: names, epoch: epoch, came: p.now.Mono})
-	}
-}
-
-// signSeals signs each of a mate's whose reports are all on the disk.
-func (p *Plane) signSeals(l *link) {
-	l.seals = slices.DeleteFunc(l.seals, func(s *awaitedSeal) bool {
-		if p.now.Mono > s.came+SealLife || s.root == nil && !p.gather(l, s) {
-			return true
-		}
-		if s.root == nil || !p.Disk.Safe(s.mark) {
-			return false
-		}
-		p.send(l, wire.Signature, s.epoch, append(s.root, p.sign(s.epoch, [32]byte(s.root))...), !s.Flag && p.busy())
-		return true
-	})
-}
-
-func (p *Plane) sign(epoch uint64, root [32]byte) []byte {
-	p.work -= params.SignatureWork
-	v := p.seat.Rules
-	return v.Network.Sign(p.seat.Key, rules.ReceiptDomain, rules.ReceiptBody(v.Period(epoch), p.committee, root))
-}
-
-// gather gives a seal its root, once all its reports are shared and not slow. It returns false if they never can be.
-func (p *Plane) gather(l *link, s *awaitedSeal) bool {
-	if p.now.Mono < s.lookAt || p.work <= 0 || s.epoch > p.lastServed() {
-		return true
-	}
-	t := p.table(s.epoch)
-	if t == nil || !p.open(t) {
-		return t != nil
-	}
-	s.lookAt = p.now.Mono + params.Tick
-	var missing []Row
-	ready := true
-	for _, name := range s.Names.Names {
-		p.work -= params.NameWork
-		switch r := t.find(name); {
-		case r == nil:
-			missing = append(missing, Row{Marks: Shared, Name: name})
-		case r.places.of(p.committee) == 0 || !r.marks.has(toAny):
-			return false
-		case r.marks.has(Slow) && !l.ration.Take(p.now.Mono), !p.mark(t, r, Shared):
-			ready = false
-		}
-	}
-	if len(missing) == 0 {
-		return !ready || p.findRoot(t, s)
-	}
-	waited := s.Flag || !p.busy() || p.now.Mono >= s.came+wantAfter
-	if waited && l.follower != nil && l.owed[KeptLane] < Credit && len(l.follower.asked) < int(Lanes)*Credit {
-		p.want(l, KeptLane, t, missing)
-	}
-	return true
-}
-
-func (p *Plane) findRoot(t *table, s *awaitedSeal) bool {
-	reports := make([]evidence.Report, len(s.Names.Names))
-	for i, name := range s.Names.Names {
-		if reports[i] = p.named(t, name); reports[i].Item == "" {
-			return false
-		}
-	}
-	batches := Batches(p.seat.Rules, p.committee, reports)
-	if batches == nil {
-		return false
-	}
-	root := rules.NewSeal(batches...).Root
-	s.root, s.mark = root[:], p.awaitDisk(s.Flag)
-	return true
 }
 
 // takeSignature returns false for a malformed one. Each mate is heard once for a seal.

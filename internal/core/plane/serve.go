@@ -9,7 +9,6 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/rules"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // server is one session.
@@ -35,14 +34,6 @@ type progress struct {
 	// Rows from bodiesFrom on came during the session, so the follower is unlikely to have them.
 	bodiesFrom int
 }
-
-type wanted struct {
-	epoch uint64
-	Names
-}
-
-// maxWants is a little over what an honest follower can ask for at a time.
-const maxWants = 4 * int(Lanes) * Credit / PageRows
 
 func (p *Plane) takeHello(l *link, h HelloBody) {
 	if p.now.Mono < l.listenAt || l.committee == nowhere {
@@ -78,12 +69,6 @@ func (p *Plane) takeAck(l *link, a AckBody) {
 	s.acked, s.called = a.Number, max(s.called, a.Call)
 	for lane, credit := range a.Credit {
 		s.credit[lane] = max(s.credit[lane], credit)
-	}
-}
-
-func (p *Plane) takeWant(l *link, epoch uint64, names Names) {
-	if l.server != nil && l.server.wants.Len() < maxWants && len(names.Names) <= PageRows {
-		l.server.wants.Push(wanted{epoch, names})
 	}
 }
 
@@ -274,59 +259,6 @@ func (p *Plane) owes(l *link, r *row) (marks Marks, first bool) {
 		return r.marks & r.places.of(l.committee), false
 	}
 	return 0, false
-}
-
-// serveWants verifies what it sends if it is asked to, and withdraws what is false.
-func (p *Plane) serveWants(l *link) {
-	s := l.server
-	for s.wants.Len() > 0 && s.room > 0 && p.work > 0 {
-		want := s.wants.Front()
-		i, found := p.search(want.epoch)
-		if found && !p.open(p.tables[i]) {
-			return
-		}
-		s.wants.Pop()
-		rows := make([]Row, len(want.Names.Names))
-		for k, name := range want.Names.Names {
-			rows[k].Name = name
-			if found {
-				rows[k].Report = p.named(p.tables[i], name)
-			}
-		}
-		if want.Flag {
-			p.withdrawForgeries(rows)
-		}
-		body := BodiesBody{want.Flag, rows}.Pack()
-		s.room -= len(body)
-		p.send(l, Bodies, want.epoch, body, false)
-	}
-}
-
-// named returns a report of an open table, or the zero value.
-func (p *Plane) named(t *table, name Name) evidence.Report {
-	if r := t.find(name); r != nil {
-		if report, intact := p.report(t, r); intact {
-			return report
-		}
-	}
-	return evidence.Report{}
-}
-
-// withdrawForgeries leaves only the names of those rows whose reports are false. It says whether there were any.
-func (p *Plane) withdrawForgeries(rows []Row) (found bool) {
-	var reports []evidence.Report
-	var of []*Row
-	for i := range rows {
-		if rows[i].HasBody() {
-			reports, of = append(reports, rows[i].Report), append(of, &rows[i])
-		}
-	}
-	for i, isTrue := range p.verify(reports...) {
-		if !isTrue {
-			of[i].Report, found = evidence.Report{}, true
-		}
-	}
-	return found
 }
 
 // serveLevel answers a call, once the follower has been served all of the window that is not slow.

@@ -60,3 +60,20 @@ func (s *suspicion) raise() {
 	}
 	s.left = s.last
 }
+
+// withdrawForgeries leaves only the names of those rows whose reports are false. It says whether there were any.
+func (p *Plane) withdrawForgeries(rows []Row) (found bool) {
+	var reports []evidence.Report
+	var of []*Row
+	for i := range rows {
+		if rows[i].HasBody() {
+			reports, of = append(reports, rows[i].Report), append(of, &rows[i])
+		}
+	}
+	for i, isTrue := range p.verify(reports...) {
+		if !isTrue {
+			of[i].Report, found = evidence.Report{}, true
+		}
+	}
+	return found
+}

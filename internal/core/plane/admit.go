@@ -1,0 +1,107 @@
+package plane
+
+// This file decides what becomes of a row that a link has brought, and what a flood or a forgery costs that link.
+
+import (
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+)
+
+// takeRow says whether a row has been dealt with. A link that is suspected must be asked for each report, so that it has to verify that.
+func (p *Plane) takeRow(l *link, lane Lane, t *table, r Row) bool {
+	p.work -= params.NameWork
+	if known := t.find(r.Name); known != nil {
+		return p.takeKnown(l, lane, t, known, r.Marks)
+	}
+	if !r.HasBody() || l.suspicion.left > 0 {
+		return l.follower.withdrawn[r.Name]
+	}
+	return p.takeNew(l, lane, t, r)
+}
+
+// believe returns those of a row's marks that its link could honestly have given, as they are at this end.
+func (p *Plane) believe(l *link, marks Marks, at places) Marks {
+	if l.mate {
+		if !marks.has(Own) {
+			marks &= Shared
+		}
+		return p.settle(marks&^Own, at)
+	}
+	return p.settle(marks&at.where(func(committee int) bool {
+		return committee == p.committee || l.onPath() && p.seat.Rules.Layout.Toward(l.committee, committee) == p.committee
+	}), at)
+}
+
+// fillsGap says whether a row may be a saved report that this peer will vouch for. Those it must pass on with its own Levels.
+func (p *Plane) fillsGap(l *link, lane Lane, epoch uint64, marks Marks) bool {
+	fromKeeper := lane == KeptLane || lane == FirstLane && l.mate
+	return fromKeeper && marks.has(keeper) && epoch >= p.floor() && epoch < max(p.era().whole(), p.era().Doubt)
+}
+
+func (p *Plane) takeKnown(l *link, lane Lane, t *table, known *row, marks Marks) bool {
+	if marks.has(Shared) && l.mate && (lane != SlowLane || known.marks.has(Slow)) {
+		known.told |= 1 << l.seat
+	}
+	marks = p.believe(l, marks, known.places)
+	if !p.fillsGap(l, lane, t.epoch, marks) {
+		marks |= Slow
+	}
+	return p.mark(t, known, marks)
+}
+
+// takeNew logs a report that the shelf lacks, unless it is false. It returns false if the disk takes no more.
+func (p *Plane) takeNew(l *link, lane Lane, t *table, r Row) bool {
+	v := p.seat.Rules
+	if v.EpochOf(r.Report) != t.epoch || !p.mayBeTrue(r.Report) {
+		return true
+	}
+	if v.RelayOf(r.Report.Holder) != l.id {
+		r.Marks &^= Own
+	}
+	at := placesUnder(v, r.Report.Item)
+	marks := p.believe(l, r.Marks, at)
+	if !marks.has(toAny) {
+		return true
+	}
+	// The end of an allowance takes only verified reports, so that forgeries cannot use it all up.
+	left := p.allowed(t, r.Report.Holder, at, marks)
+	checks := p.Random.IntN(params.SpotOdds) == 0 || left > 0 && left <= leastAllowance/2
+	if checks && !p.verify(r.Report)[0] {
+		l.suspicion.raise()
+		return true
+	}
+	marks |= p.lateness(t)
+	fills := p.fillsGap(l, lane, t.epoch, marks)
+	if left <= 0 && !fills {
+		marks |= Slow
+	}
+	if left <= 0 || marks.has(Late) && !fills {
+		l.owed[lane]++
+	}
+	return p.add(t, r.Name, r.Report, marks)
+}
+
+// shun stops following a liar. That is not for good, since an honest machine can flip a bit.
+func (p *Plane) shun(l *link) {
+	l.suspicion.raise()
+	l.follower, l.greetAt = nil, p.now.Mono+params.Ban
+}
+
+// repay gives links back the credit that floods have taken, in equal shares of the budget.
+func (p *Plane) repay() {
+	const step = 4
+	for paid := true; paid; {
+		paid = false
+		for l := range p.inTurn {
+			lane := slices.IndexFunc(l.owed[:], func(owed int) bool { return owed > 0 })
+			if lane < 0 || p.slowBudget.Tokens(p.now.Mono) <= 0 {
+				continue
+			}
+			some := min(step, l.owed[lane])
+			l.owed[lane] -= some
+			p.slowBudget.Spend(p.now.Mono, float64(some))
+			paid = true
+		}
+	}
+}

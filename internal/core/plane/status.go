@@ -1,0 +1,48 @@
+package plane
+
+import (
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+)
+
+// Status is for operators.
+type Status struct {
+	// CaughtUp says that the member has all that it can get from its mates. Until then Awaited has those that are silent.
+	CaughtUp bool
+	Awaited  []roster.ID
+	// LostUntil is the first epoch whose tallies the member can vouch for, if it has lost reports for good. Otherwise it is 0.
+	LostUntil uint64
+	// Unsaved is how many own reports have no receipt. Saved counts those that have got one since the start.
+	Unsaved int
+	Saved   uint64
+	// Held is how many own reports are dated in this epoch or the last.
+	Held int
+}
+
+// Status describes the plane.
+func (p *Plane) Status() Status {
+	s := Status{Saved: p.saved}
+	for _, epoch := range []uint64{p.now.Epoch - 1, p.now.Epoch} {
+		if i, found := p.search(epoch); found && p.open(p.tables[i]) {
+			s.Held += p.tables[i].held
+		}
+	}
+	for _, t := range p.owing {
+		s.Unsaved += t.unsaved
+	}
+	if !p.seated() {
+		return s
+	}
+	e := p.era()
+	since := max(e.Own, e.Doubt, e.Away, p.vouched)
+	vouches := since <= p.seat.Rules.FirstCounted(p.now.Epoch)
+	s.CaughtUp = vouches || p.heardAll && since != Never
+	if s.CaughtUp && !vouches {
+		s.LostUntil = since + p.seat.Rules.Reach()
+	}
+	if !s.CaughtUp {
+		s.Awaited = slices.DeleteFunc(slices.Clone(p.seat.Router.Mates), p.heard)
+	}
+	return s
+}

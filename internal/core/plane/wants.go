@@ -1,0 +1,174 @@
+package plane
+
+// This file fetches the reports of which only names have come.
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// A want is a name that a link has been asked for.
+type want struct {
+	marks Marks
+	lane  Lane
+	until time.Duration
+}
+
+type bodies struct {
+	epoch uint64
+	BodiesBody
+}
+
+func (p *Plane) takeBodies(l *link, epoch uint64, body BodiesBody) {
+	if f := l.follower; f != nil && f.bodies.Len() < len(f.asked) && f.bodies.Len() < Credit {
+		f.bodies.Push(bodies{epoch, body})
+	}
+}
+
+// want asks a link for the rows that no prompt link has been asked for.
+func (p *Plane) want(l *link, lane Lane, t *table, rows []Row) {
+	f, now := l.follower, p.now.Mono
+	life := wantLife + 2*p.now.RoundTrip
+	alone := life
+	if p.held.Len() > 0 {
+		alone = hurriedWant + p.now.RoundTrip
+	}
+	var names []Name
+	for _, r := range rows {
+		earlier, asked := f.asked[r.Name]
+		since, wanted := p.wanting[r.Name]
+		if asked && now < earlier.until || !asked && wanted && now < since+alone {
+			continue
+		}
+		if asked {
+			l.slowUntil = now + params.Distrust
+		}
+		if now >= l.slowUntil {
+			p.wanting[r.Name] = now
+		}
+		f.asked[r.Name] = want{r.Marks, lane, now + 2*p.now.Stretch(life)}
+		names = append(names, r.Name)
+	}
+	for some := range slices.Chunk(names, PageRows) {
+		p.send(l, Want, t.epoch, Names{l.suspicion.left > 0, some}.Pack(), false)
+	}
+}
+
+// readBodies takes the reports that a link was asked for. One that has called a forgery verified is a liar.
+func (p *Plane) readBodies(l *link) {
+	f := l.follower
+	for f.bodies.Len() > 0 && p.work > 0 && p.hasRoom(FirstLane) {
+		b := f.bodies.Pop()
+		i, found := p.search(b.epoch)
+		if !found || !p.open(p.tables[i]) {
+			continue
+		}
+		rows := f.awaited(b.Rows)
+		if l.suspicion.left > 0 {
+			l.suspicion.left = max(0, l.suspicion.left-len(rows))
+			if p.withdrawForgeries(rows) && b.Verified {
+				p.shun(l)
+				return
+			}
+		}
+		for _, r := range rows {
+			p.takeWanted(l, p.tables[i], r)
+		}
+	}
+}
+
+// awaited returns those of some rows that were asked for, with their names.
+func (f *follower) awaited(rows []Row) (kept []Row) {
+	for _, r := range rows {
+		if r.HasBody() {
+			r.Name = NameOf(r.Report)
+		}
+		if _, asked := f.asked[r.Name]; asked {
+			kept = append(kept, r)
+		}
+	}
+	return kept
+}
+
+func (p *Plane) takeWanted(l *link, t *table, r Row) {
+	f := l.follower
+	asked := f.asked[r.Name]
+	delete(f.asked, r.Name)
+	delete(p.wanting, r.Name)
+	r.Marks = asked.marks
+	if t.find(r.Name) != nil || r.HasBody() && !p.takeNew(l, asked.lane, t, r) {
+		return
+	}
+	if t.find(r.Name) == nil {
+		f.withdrawn[r.Name] = true
+	}
+}
+
+// forgetWants frees what no page or seal can still be waiting for.
+func (p *Plane) forgetWants() {
+	maps.DeleteFunc(p.wanting, func(_ Name, since time.Duration) bool { return since+SealLife <= p.now.Mono })
+	for _, l := range p.active {
+		f := l.follower
+		if f == nil {
+			continue
+		}
+		maps.DeleteFunc(f.asked, func(_ Name, w want) bool { return w.until+SealLife <= p.now.Mono })
+		if f.done == f.got || len(f.withdrawn) > int(Lanes)*Credit {
+			clear(f.withdrawn)
+		}
+	}
+}
+
+type wanted struct {
+	epoch uint64
+	Names
+}
+
+// maxWants is a little over what an honest follower can ask for at a time.
+const maxWants = 4 * int(Lanes) * Credit / PageRows
+
+func (p *Plane) takeWant(l *link, epoch uint64, names Names) {
+	if l.server != nil && l.server.wants.Len() < maxWants && len(names.Names) <= PageRows {
+		l.server.wants.Push(wanted{epoch, names})
+	}
+}
+
+// serveWants verifies what it sends if it is asked to, and withdraws what is false.
+func (p *Plane) serveWants(l *link) {
+	s := l.server
+	for s.wants.Len() > 0 && s.room > 0 && p.work > 0 {
+		want := s.wants.Front()
+		i, found := p.search(want.epoch)
+		if found && !p.open(p.tables[i]) {
+			return
+		}
+		s.wants.Pop()
+		rows := make([]Row, len(want.Names.Names))
+		for k, name := range want.Names.Names {
+			rows[k].Name = name
+			if found {
+				rows[k].Report = p.named(p.tables[i], name)
+			}
+		}
+		if want.Flag {
+			p.withdrawForgeries(rows)
+		}
+		body := BodiesBody{want.Flag, rows}.Pack()
+		s.room -= len(body)
+		p.send(l, Bodies, want.epoch, body, false)
+	}
+}
+
+// named returns a report of an open table, or the zero value.
+func (p *Plane) named(t *table, name Name) evidence.Report {
+	if r := t.find(name); r != nil {
+		if report, intact := p.report(t, r); intact {
+			return report
+		}
+	}
+	return evidence.Report{}
+}
