@@ -47,7 +47,7 @@ func saveAtDifferentFallbacks(t *testing.T, unaided bool) {
 			w.kill(down...)
 			if unaided {
 				w.hush(scene.From(holders[0]), scene.For(down...))
-				w.Drop(w.passedOn(holders))
+				oldPlaneOnly(w.Drop(w.passedOn(holders)))
 			}
 			cut := w.Drop(scene.Reports, scene.From(holders[0]), scene.For(w.Layout.Members(first)...))
 			w.deliver(item, holders[0])
@@ -154,8 +154,8 @@ func TestAReportOutlivesItsHolderThoughTheTwinNeverHeardItAsk(t *testing.T) {
 	twin := w.Layout.Members(w.Assign(other).Home)
 	holders := w.others(5, home, twin)
 	w.kill(home...)
-	late, asked := w.Hold(scene.Receipts, scene.To(holders[0])), w.Watch(scene.Retries, scene.For(twin...))
-	oldPlaneOnly(w.Drop(scene.Retries))
+	late, asked := oldPlaneOnly(w.Hold(scene.Receipts, scene.To(holders[0]))), w.Watch(scene.Retries, scene.For(twin...))
+	w.Drop(scene.Retries)
 	w.deliver(item, holders[0])
 	w.deliver(other, holders[0])
 	w.await("the twin to be asked", 20*time.Second, func() bool { return asked.Count > 0 })

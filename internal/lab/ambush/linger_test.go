@@ -13,7 +13,7 @@ import (
 
 // There is no window. As they wake, members have yet to miss a neighbour, or to find that they have arrears.
 func TestAReportThatAGeneralPauseHeldUpMeetsThoseThatWereInTime(t *testing.T) {
-	if knownbug.Open(t, "U3", `for the listing`) {
+	if knownbug.OpenInOldPlane(t, "U3", `for the listing`) {
 		return
 	}
 	w := newTown(t, 7, 10*time.Second)
@@ -34,7 +34,7 @@ func TestAReportThatAGeneralPauseHeldUpMeetsThoseThatWereInTime(t *testing.T) {
 
 // The holder is heard all along, and the machines are calm, as when it works off a long backlog.
 func TestAVeryLateReportOfWhichMembersSawNoSignMeetsThoseThatWereInTime(t *testing.T) {
-	if knownbug.Open(t, "U3", `for the listing`) {
+	if knownbug.OpenInOldPlane(t, "U3", `for the listing`) {
 		return
 	}
 	w := newTown(t, 7, 10*time.Second)

@@ -1,3 +1,5 @@
+//go:build !streams
+
 package ambush
 
 import (

@@ -20,6 +20,9 @@ import (
 
 const oldPlane = true
 
+// sealWait is for how long a member may put off storing what it is asked to sign for.
+const sealWait = 0
+
 type (
 	question  = inquiry.Question
 	reckoning = inquiry.Answer
@@ -41,9 +44,9 @@ var (
 // taps is empty, since these messages need no session.
 type taps struct{}
 
-func (taps) tapHeard(_, _ roster.ID, _ *wire.Message) bool { return true }
-func (taps) tapSaid(_, _ roster.ID, _ wire.Message) bool   { return true }
-func (taps) flushTaps()                                    {}
+func (taps) tapHeard(_, _ roster.ID, _ *wire.Message) bool  { return true }
+func (taps) tapSaid(_, _ roster.ID, _ wire.Message) bool    { return true }
+func (taps) flushTaps(func(_, _ roster.ID, _ []byte) error) {}
 
 // boundFor picks the reports that are on their way to some committees' members.
 func (w *world) boundFor(members ...roster.ID) scene.If {
@@ -170,9 +173,6 @@ func (w *world) hush(checks ...scene.Matcher) {
 
 // plausible has nothing to do, since these counts name no holders.
 func (w *world) plausible(a reckoning, _ roster.ID, _ wire.Period) reckoning { return a }
-
-// vouches says whether one of matesVouch says that its sender has caught up.
-func (w *world) vouches(m wire.Message) bool { return m.Body[1] == 1 }
 
 // wasLiedTo says whether a liar's false reports have reached a peer.
 func (w *world) wasLiedTo(id roster.ID) bool { return w.status(id).Counters["bans"] > 0 }

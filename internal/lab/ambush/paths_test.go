@@ -44,13 +44,13 @@ func TestForgeriesCloseNoHonestPath(t *testing.T) {
 			for _, victim := range victims {
 				n.say(liar, n.packed(scene.FirstTries, n.forgery(item, victim)).Along(path, victim, member), member)
 			}
-			if n.run(step); !n.wasLiedTo(member) {
+			if n.run(step); !n.wasLiedTo(member) && (oldPlane || committee != 0) { // Streams ignore an Ask that is off its path.
 				t.Fatal("the forgeries never came")
 			}
 			for _, victim := range victims {
 				n.reportTo(member, victim)
 			}
-			n.awaitTallied(member, len(victims), time.Second)
+			n.awaitTallied(member, len(victims), time.Second+sealWait)
 		})
 	}
 }
@@ -165,8 +165,11 @@ func TestMatesCannotFillAProversLink(t *testing.T) {
 		Genesis: w.Genesis, Network: w.Network, Rosters: []*roster.Roster{w.Roster},
 		Keys: []*sig.PrivateKey{w.Key(self)}, Log: &rulestest.Log{},
 	}, now))
+	var mouths taps
 	say := func(from roster.ID, m wire.Message) {
-		m.Period = w.Period(epoch)
+		if m.Period = w.Period(epoch); !mouths.tapSaid(from, self, m) {
+			return
+		}
 		if err := prover.Receive(now, from, m.AppendTo(nil)); err != nil {
 			t.Fatal(err)
 		}
@@ -188,7 +191,9 @@ func TestMatesCannotFillAProversLink(t *testing.T) {
 			say(liar, wire.Message{Kind: kind, Body: make([]byte, junkBytes)}.Along(0, liar, end))
 		}
 		queued = max(0, queued-int(linkBytesPerSecond*peer.TickEvery.Seconds()))
+		mouths.flushTaps(func(from, _ roster.ID, frame []byte) error { return prover.Receive(now, from, frame) })
 		for _, f := range prover.Tick(now).Frames {
+			_ = wire.Each(f.Bytes, func(m wire.Message) { mouths.tapHeard(self, f.To, &m) })
 			if f.To == next {
 				queued += len(f.Bytes)
 				_ = wire.Each(f.Bytes, func(m wire.Message) {

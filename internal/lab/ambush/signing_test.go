@@ -274,7 +274,7 @@ func TestAMemberWithAFailedDiskNeitherSignsNorVouches(t *testing.T) {
 	w.peers[failed].Synced(errors.New("no space left on device"))
 	w.save(item, outside[0])
 	w.Watch(matesVouch, scene.From(failed)).Do(func(_, _ roster.ID, m wire.Message) {
-		if w.vouches(m) {
+		if oldPlane && m.Body[1] == 1 { // A Level vouches only for what its sender has signed.
 			t.Error("it tells a mate that it has caught up")
 		}
 	})
@@ -347,8 +347,11 @@ func TestLiarsWhoHoldUpAFetchGetNoLowCount(t *testing.T) {
 			item, home := w.claimAt(0), w.Layout.Members(0)
 			member, liars, outside := home[0], home[1:6], w.others(2, home)
 			w.Drop(scene.Reports, scene.To(member))
+			if !oldPlane { // It would want the report from an honest sealer first.
+				w.Drop(scene.Seals, scene.To(member))
+			}
 			w.Drop(matesServe, scene.To(member), scene.From(liars...))
-			unserved := w.Drop(matesServe, scene.To(member))
+			unserved := oldPlaneOnly(w.Drop(matesServe, scene.To(member)))
 			announcements := w.Hold(matesOffer, scene.To(member), scene.Not(scene.From(liars...)))
 			w.saveQuickly(item, outside[0])
 			w.run(1200 * time.Millisecond)

@@ -82,13 +82,13 @@ func TestALiarCannotHaveAHolderFloodItsCommittee(t *testing.T) {
 
 // A liar on a path can repeat an Ask, in its holder's name or in its own. That earns one receipt in each seal at most, and stores nothing.
 func TestARepeatIsStoredOnce(t *testing.T) {
-	const span, sealEvery = 20 * time.Second, 2 * time.Second
+	const span = 20 * time.Second
 	n := start(t)
 	member, liar, holder := n.Layout.At(0, 0), n.Layout.At(1, 0), n.Layout.At(1, 1)
 	report := n.report(n.item(evidence.Stamp, 0), holder)
 	names, whole := countRows(n.Watch(scene.From(member), scene.To(n.Layout.At(0, 1))))
 	receipts := n.Watch(scene.Receipts, scene.From(member))
-	for origin, most := range []int{0, 1 + int(span/sealEvery)} {
+	for origin, most := range []int{0, 1 + int(span/sealWait)} {
 		receipts.Count = 0
 		n.during(span, func() {
 			n.say(liar, n.packed(scene.Retries, report).Along(0, []roster.ID{liar, holder}[origin], member), member)

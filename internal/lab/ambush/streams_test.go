@@ -21,6 +21,9 @@ import (
 
 const oldPlane = false
 
+// sealWait is for how long a member may put off storing what it is asked to sign for.
+const sealWait = 2 * time.Second
+
 type (
 	question  = plane.Question
 	reckoning = plane.Answer
@@ -48,56 +51,50 @@ var (
 // One changes nothing until the test does so.
 type taps struct {
 	splices map[[2]roster.ID]*splice.Splice
-	forged  map[roster.ID]bool // the followers that have been sent anything through those that are spoken
 	spoken  [][2]roster.ID     // those that the test has spoken through
+	forged  map[roster.ID]bool // the followers that have been sent anything through those
 }
 
-// mostTapped spares the largest worlds, in which no test speaks so.
-const mostTapped = 200
-
-func (w *world) tapOf(server, follower roster.ID) *splice.Splice {
-	if w.splices == nil {
-		w.splices, w.forged = map[[2]roster.ID]*splice.Splice{}, map[roster.ID]bool{}
+func (t *taps) tapOf(server, follower roster.ID) *splice.Splice {
+	if t.splices == nil {
+		t.splices, t.forged = map[[2]roster.ID]*splice.Splice{}, map[roster.ID]bool{}
 	}
 	link := [2]roster.ID{server, follower}
-	if w.splices[link] == nil {
-		w.splices[link] = new(splice.Splice)
+	if t.splices[link] == nil {
+		t.splices[link] = new(splice.Splice)
 	}
-	return w.splices[link]
+	return t.splices[link]
 }
 
-// tamper returns a liar's splice, whose output the world then carries.
-func (w *world) tamper(liar, follower roster.ID) *splice.Splice {
-	if len(w.peers) > mostTapped {
-		w.Fatal("setting up: this world is too large to have taps")
+// tamper returns a liar's splice, whose output flushTaps then sends.
+func (t *taps) tamper(liar, follower roster.ID) *splice.Splice {
+	if link := [2]roster.ID{liar, follower}; !slices.Contains(t.spoken, link) {
+		t.spoken = append(t.spoken, link)
 	}
-	if link := [2]roster.ID{liar, follower}; !slices.Contains(w.spoken, link) {
-		w.spoken = append(w.spoken, link)
-	}
-	return w.tapOf(liar, follower)
+	return t.tapOf(liar, follower)
 }
 
 // tapHeard comes before the scene's rules: a liar hears what it keeps from its own core.
-func (w *world) tapHeard(from, to roster.ID, m *wire.Message) bool {
-	return !plane.InOrder(*m) || len(w.peers) > mostTapped || w.tapOf(to, from).Hear(m)
+func (t *taps) tapHeard(from, to roster.ID, m *wire.Message) bool {
+	return !plane.InOrder(*m) || t.tapOf(to, from).Hear(m)
 }
 
 // tapSaid says whether a message goes on as it is. It turns what carrying has made into pages.
-func (w *world) tapSaid(from, to roster.ID, m wire.Message) bool {
+func (t *taps) tapSaid(from, to roster.ID, m wire.Message) bool {
 	if m.Kind == toStream {
 		lane, marks := plane.Lane(m.Body[0]), plane.Marks(m.Body[1])
 		rows := lo.Map(rulestest.Must(evidence.Unpack(m.Body[2:])), func(r evidence.Report, _ int) plane.Row { return plane.Row{Marks: marks, Report: r} })
-		w.tamper(from, to).Forge(m.Period, lane, rows...)
+		t.tamper(from, to).Forge(m.Period, lane, rows...)
 		return false
 	}
-	return !plane.InOrder(m) || len(w.peers) > mostTapped || w.tapOf(from, to).Say(m)
+	return !plane.InOrder(m) || t.tapOf(from, to).Say(m)
 }
 
-func (w *world) flushTaps() {
-	for _, link := range w.spoken {
-		for _, m := range w.splices[link].Flush() {
-			w.forged[link[1]] = true
-			_ = w.frame(link[0], link[1], m.AppendTo(nil))
+func (t *taps) flushTaps(send func(from, to roster.ID, frame []byte) error) {
+	for _, link := range t.spoken {
+		for _, m := range t.splices[link].Flush() {
+			t.forged[link[1]] = true
+			_ = send(link[0], link[1], m.AppendTo(nil)) // A liar has nobody to complain to.
 		}
 	}
 }
@@ -220,15 +217,9 @@ func (w *world) plausible(a reckoning, member roster.ID, asked wire.Period) reck
 	return a
 }
 
-// vouches says whether a Level says that its sender has all of the first epoch.
-func (w *world) vouches(m wire.Message) bool {
-	level := rulestest.Must(plane.ReadLevel(m.Body))
-	return level.Call > 0 && level.Under(w.Roster).Own <= epoch
-}
-
 // wasLiedTo says whether a liar's false reports have reached a peer. It verifies an Ask only in its next seal.
 func (w *world) wasLiedTo(id roster.ID) bool {
-	return w.within(3*time.Second, func() bool { return w.forged[id] || w.peers[id].signatures.failed > 0 })
+	return w.within(sealWait+step, func() bool { return w.forged[id] || w.peers[id].signatures.failed > 0 })
 }
 
 // confine has a holder's reports reach only some members, and the mates who carry them there.

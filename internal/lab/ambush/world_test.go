@@ -40,6 +40,8 @@ type world struct {
 	// The liars run the honest code, or package liar's if there is a den.
 	liars, honest []roster.ID
 	den           *liar.Den
+	// shelfBytes is every peer's budget for its shelves, or 0 for the default.
+	shelfBytes int64
 	// trustDisks is every peer's trust_disk.
 	trustDisks bool
 	// summed, if set, is given what each peer would keep of the past.
@@ -117,7 +119,7 @@ func (w *world) launch(p *node) {
 	p.down, p.started = false, w.elapsed
 	cfg := peer.Config{
 		Genesis: w.Genesis, Network: sig.NewNetworkWith(w.Genesis.ID(), &p.signatures), Layout: w.layoutOf,
-		Rosters: p.rosters, Past: p.past, Keys: []*sig.PrivateKey{p.key}, Log: p.log,
+		Rosters: p.rosters, Past: p.past, Keys: []*sig.PrivateKey{p.key}, Log: p.log, ShelfBytes: w.shelfBytes,
 		Restored: p.restored, Rebooted: p.rebooted, Wiped: p.markShowsWipe, TrustDisk: w.trustDisks, Intact: !p.restored && !p.booted,
 		FirstStart: p.starts == 1 && !p.booted, Truncated: p.lostRing, Seed: [32]byte{byte(p.id), p.starts, p.backup},
 	}
@@ -183,7 +185,7 @@ func (w *world) tick() {
 	if w.Traffic.Tick(); w.acts != nil {
 		w.acts()
 	}
-	w.flushTaps()
+	w.flushTaps(w.frame)
 	w.elapsed += peer.TickEvery
 	sent, relink := make([][]peer.Frame, len(w.peers)), false
 	for id, p := range w.peers {
