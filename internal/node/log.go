@@ -28,6 +28,7 @@ type peerLog struct {
 	unreadable atomic.Pointer[error]
 	// rereading is set while a read waits.
 	rereading atomic.Bool
+	salvaging bool // only the machine uses it
 	logger    *slog.Logger
 	// mark is a member's.
 	mark *mark.Keeper
@@ -43,18 +44,37 @@ const rereadEvery, rereadFor = 100 * time.Millisecond, 30 * time.Second
 // Read waits for a disk that gives errors, so that to the machine they are a pause: it takes what it cannot read to be lost.
 // If they last, the disk has failed, and the next start finds out what is left.
 func (l *peerLog) Read(epoch uint64, offset int64, into []byte) error {
-	for waited := time.Duration(0); ; waited += rereadEvery {
-		err := l.Log.Read(epoch, offset, into)
-		if _, ofDisk := errors.AsType[syscall.Errno](err); !ofDisk || l.unreadable.Load() != nil {
+	gaveUp, err := l.reread(func() error { return l.Log.Read(epoch, offset, into) })
+	if gaveUp {
+		l.unreadable.Store(new(err))
+	}
+	return err
+}
+
+// ReadFile waits as Read does, but once. From then on a bad page is damage, since no start reads the shelves through.
+func (l *peerLog) ReadFile(name string, offset int64, into []byte) error {
+	if !l.salvaging {
+		gaveUp, err := l.reread(func() error { return l.Log.ReadFile(name, offset, into) })
+		if !gaveUp {
 			return err
+		}
+		l.salvaging = true
+	}
+	return l.SalvageFile(name, offset, into)
+}
+
+func (l *peerLog) reread(read func() error) (gaveUp bool, err error) {
+	for waited := time.Duration(0); ; waited += rereadEvery {
+		err := read()
+		if _, ofDisk := errors.AsType[syscall.Errno](err); !ofDisk || l.unreadable.Load() != nil {
+			return false, err
 		}
 		if waited == 0 {
 			l.rereading.Store(true)
 			defer l.rereading.Store(false)
 			l.logger.Warn("the log cannot be read; waiting for the disk", "error", err)
 		} else if waited >= rereadFor {
-			l.unreadable.Store(new(err))
-			return err
+			return true, err
 		}
 		time.Sleep(rereadEvery)
 	}

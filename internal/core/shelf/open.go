@@ -13,10 +13,7 @@ import (
 
 // Open opens the shelves of a disk that has been replayed. They share its marks and syncs.
 func Open(disk *store.Disk) (*Store, error) {
-	files, err := disk.Files()
-	if err != nil {
-		return nil, err
-	}
+	files := disk.Files()
 	lengths, secret, damaged, err := files.OpenFiles()
 	if err != nil {
 		return nil, fmt.Errorf("opening the shelves: %w", err)

@@ -43,7 +43,7 @@ type Record struct {
 
 const (
 	// MaxNoteBytes bounds a note.
-	MaxNoteBytes = 16 << 10
+	MaxNoteBytes = 32 << 10
 	// MaxLabelBytes bounds a summary, and the state.
 	MaxLabelBytes = 60 << 10
 	// MaxCount is where Append stops counting an item's entries.

@@ -1,7 +1,5 @@
 package store
 
-import "errors"
-
 // Files are append-only files on the disk of a Log, which its syncs cover. Package shelf gives them their meaning.
 //
 // A crash leaves them all as they were at one moment, which is no earlier than the start of the last sync that succeeded.
@@ -13,18 +11,12 @@ type Files interface {
 	AppendFile(name string, bytes []byte) error
 	// ReadFile reads what was appended, synced or not. It checks nothing.
 	ReadFile(name string, offset int64, into []byte) error
-	// RemoveFile ends a file. Its name must not be used again before the next start.
+	// RemoveFile ends a file.
 	RemoveFile(name string)
 }
 
 // Files returns the files beside the log. Appending to them asks for no sync, until MoveMark is called or the disk is Behind.
-func (d *Disk) Files() (Files, error) {
-	files, has := d.log.(Files)
-	if !has {
-		return nil, errors.New("this log has no shelves")
-	}
-	return countedFiles{files, d}, nil
-}
+func (d *Disk) Files() Files { return countedFiles{d.log, d} }
 
 // MoveMark has what was appended to the Files count as a record does.
 func (d *Disk) MoveMark() { d.appended++ }

@@ -22,6 +22,7 @@ type Log interface {
 	Append(epoch uint64, record []byte) (offset int64, err error)
 	Read(epoch uint64, offset int64, into []byte) error
 	Drop(before uint64) error
+	Files
 }
 
 // secret keys the hashes in this package, so that nobody can choose bytes that

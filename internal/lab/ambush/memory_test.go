@@ -15,6 +15,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/genesis"
@@ -27,7 +28,10 @@ import (
 )
 
 // sink is a log that keeps nothing, so that the heap is the peer's own.
-type sink struct{ bytes int64 }
+type sink struct {
+	store.Files // The old plane has none.
+	bytes       int64
+}
 
 func (*sink) Replay(func(uint64, int64, []byte)) (bool, error) { return false, nil }
 func (*sink) Read(uint64, int64, []byte) error                 { return errors.New("nothing is kept") }

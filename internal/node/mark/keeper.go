@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tallyfold.org/tallyfold/internal/node/disk"
+	"tallyfold.org/tallyfold/internal/node/wal"
 )
 
 // Keeper keeps a mark up to date. It is not safe for concurrent use.
@@ -131,6 +132,9 @@ func (k *Keeper) text(changedBy time.Time, lengths map[uint64]int64, present uin
 	b = strconv.AppendUint(append(append(append(b, `","memo":"`...), k.memo...), `","present":`...), present, 10)
 	b = strconv.AppendInt(append(b, `,"later":`...), lengthAfter(present, lengths), 10)
 	b = strconv.AppendInt(append(b, `,"user":`...), int64(os.Geteuid()), 10)
+	if shelves := lengths[wal.Shelves]; shelves > 0 {
+		b = strconv.AppendInt(append(b, `,"shelves":`...), shelves, 10)
+	}
 	if seal != 0 {
 		b = strconv.AppendUint(append(b, `,"seal":`...), uint64(seal), 10)
 	}

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 	"tallyfold.org/tallyfold/internal/node/disk"
+	"tallyfold.org/tallyfold/internal/node/wal"
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
@@ -63,6 +64,7 @@ type contents struct {
 	// Later is the length of all files after the epoch Present together. Those are the counting window's.
 	Present uint64 `json:"present"`
 	Later   int64  `json:"later"`
+	Shelves int64  `json:"shelves"` // see wal.Shelves
 	User    uint32 `json:"user"`
 	Memo    memo   `json:"memo"`
 	Wiped   bool   `json:"wiped"`
@@ -82,7 +84,7 @@ func parse(text []byte) (c contents, ok bool) {
 
 func lengthAfter(present uint64, lengths map[uint64]int64) (sum int64) {
 	for epoch, length := range lengths {
-		if epoch > present {
+		if epoch > present && epoch != wal.Shelves {
 			sum += length
 		}
 	}
@@ -96,7 +98,7 @@ func Check(dir string, lengths map[uint64]int64) Finding {
 		return Blank
 	}
 	var stat unix.Stat_t
-	if !ok || unix.Stat(filepath.Join(dir, FileName), &stat) != nil || len(lengths)+len(c.Lengths) == 0 {
+	if !ok || unix.Stat(filepath.Join(dir, FileName), &stat) != nil || len(lengths)+len(c.Lengths) == 0 && c.Shelves == 0 {
 		return Unknown
 	}
 	if len(lengths) == 0 {
@@ -142,7 +144,13 @@ func Exceeds(dir string, lengths map[uint64]int64) bool {
 }
 
 func (c contents) isLongerThan(lengths map[uint64]int64) bool {
-	epochs := slices.Sorted(maps.Keys(lengths))
+	if lengths[wal.Shelves] < c.Shelves {
+		return true
+	}
+	epochs := slices.DeleteFunc(slices.Sorted(maps.Keys(lengths)), func(epoch uint64) bool { return epoch == wal.Shelves })
+	if len(epochs) == 0 {
+		return len(c.Lengths) > 0
+	}
 	oldest, newest := epochs[0], epochs[len(epochs)-1]
 	for epoch, length := range c.Lengths {
 		if expired := epoch+rules.Retain+rules.Hold <= newest && epoch < oldest; !expired && lengths[epoch] < length {

@@ -11,6 +11,7 @@ import (
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/mark"
+	"tallyfold.org/tallyfold/internal/node/wal"
 )
 
 type lengths = map[uint64]int64
@@ -53,6 +54,26 @@ func TestWhatTheMarkNotices(t *testing.T) {
 			if got := mark.Check(k.Dir, tc.log); got != want {
 				t.Errorf("%s (exact: %v): found %d, want %d", tc.name, exact, got, want)
 			}
+		}
+	}
+}
+
+func TestTheShelvesAreMarkedToo(t *testing.T) {
+	t.Setenv(disk.MemoDirVariable, t.TempDir())
+	const present, long = 1 << 31, 1 << 50
+	for _, files := range []uint64{0, 50} {
+		k, log := mark.Keeper{Dir: t.TempDir(), Exact: true, Wiped: true}, lengths{wal.Shelves: long}
+		for epoch := range files {
+			log[present-20+epoch] = 1 << 33
+		}
+		if err := errors.Join(k.Note(log, present), k.Seal(log, present)); err != nil || mark.Check(k.Dir, log) != mark.Intact {
+			t.Fatalf("found %d (%v)", mark.Check(k.Dir, log), err)
+		}
+		if log[wal.Shelves]--; mark.Check(k.Dir, log) != mark.Restored {
+			t.Error("older shelves are not noticed")
+		}
+		if delete(log, wal.Shelves); mark.Check(k.Dir, log) != mark.Restored && mark.Check(k.Dir, log) != mark.Wiped {
+			t.Error("the loss of all shelves is not noticed")
 		}
 	}
 }

@@ -135,8 +135,11 @@ func readRing(fs FS) (pieces []piece, damaged bool, err error) {
 }
 
 // restore gives the segments their bytes from the ring. No file grows, so a full disk does not stop a start.
-func (l *Log) restore() error {
+func (l *Log) restore() ([]piece, error) {
 	pieces, damaged, err := readRing(l.fs)
+	if l.files != nil {
+		l.files.damaged = damaged
+	}
 	for _, s := range l.segments {
 		own := lo.Filter(pieces, func(p piece, _ int) bool { return p.marker == s.marker })
 		if s.contradicts(own) {
@@ -150,12 +153,12 @@ func (l *Log) restore() error {
 			if err := s.place(p); errors.Is(err, syscall.EIO) { // Nor does a bad page.
 				damaged = true
 			} else if err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
 	l.damaged, l.HadRing = damaged, len(pieces) > 0
-	return err
+	return pieces, err
 }
 
 // contradicts says whether the file has an intact record where the pieces have other bytes. Then a program that

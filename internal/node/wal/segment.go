@@ -15,6 +15,9 @@ import (
 // Format 4 only has more kinds of record than oldestFormat. A program that would skip those, or the ring, refuses its names.
 const format, oldestFormat = 4, 3
 
+// manifestFormat marks the shelves' manifest, so that a program which knows no shelves refuses the folder.
+const manifestFormat = 5
+
 // A record is marker, length, payload checksum, header checksum, payload.
 const (
 	markerBytes = 12
@@ -31,6 +34,7 @@ var (
 type segment struct {
 	network [32]byte
 	epoch   uint64
+	format  int
 	// marker starts every record, so that replay can find the next one after
 	// damage. It is random and never leaves this disk, so no payload can pose
 	// as a record; and it is kept in the file's name, out of damage's way.
@@ -43,11 +47,11 @@ type segment struct {
 }
 
 func newSegment(network [32]byte, epoch uint64) *segment {
-	return &segment{network: network, epoch: epoch, marker: rand.Text()[:markerBytes]}
+	return &segment{network: network, epoch: epoch, format: format, marker: rand.Text()[:markerBytes]}
 }
 
 // parseName returns the segment that a file holds, or nil if it is no log's. It refuses a format that cannot be read.
-func parseName(name string) (*segment, error) {
+func parseName(name string, newest int) (*segment, error) {
 	if name != RingName && ringName.MatchString(name) {
 		return nil, errors.New("a newer tallyfold wrote it; install that one again")
 	}
@@ -60,16 +64,17 @@ func parseName(name string) (*segment, error) {
 		return nil, nil
 	}
 	const cure = "move the .log files out of data/, and the node will catch up; only mail that it had not yet reported is lost"
-	switch written, _ := strconv.Atoi(match[3]); {
+	written, _ := strconv.Atoi(match[3])
+	switch {
 	case written < oldestFormat:
 		return nil, errors.New("an older tallyfold wrote it, in a format that this one cannot read; " + cure)
-	case written > format:
+	case written > newest:
 		return nil, errors.New("a newer tallyfold wrote it; install that one again, or else " + cure)
 	}
-	return &segment{epoch: epoch, marker: match[2]}, nil
+	return &segment{epoch: epoch, format: max(written, format), marker: match[2]}, nil
 }
 
-func (s *segment) name() string { return fmt.Sprintf("%020d-%s.v%d.log", s.epoch, s.marker, format) }
+func (s *segment) name() string { return fmt.Sprintf("%020d-%s.v%d.log", s.epoch, s.marker, s.format) }
 
 func (s *segment) size() int64 { return s.written + int64(len(s.pending)) }
 
