@@ -24,6 +24,8 @@ type file struct {
 	seed    uint32
 	end     Offset
 	removed bool
+	// spoilt says that damage has been found in it, and unreadable that the last read gave an error.
+	spoilt, unreadable bool
 }
 
 func (s *Store) newFile(sort string, epoch uint64) file {
@@ -63,6 +65,8 @@ func (s *Store) remove(f *file) {
 	f.removed = true
 }
 
+func (s *Store) spoil(f *file) { s.damaged, f.spoilt = true, true }
+
 // A scan reads little at first, since most stop early, and then more and more.
 const leastAhead, mostAhead = 2 << 10, 64 << 10
 
@@ -73,7 +77,6 @@ type cursor struct {
 	buffer []byte
 	start  Offset // of the buffer
 	ahead  int    // how much more than it needs the next read takes
-	failed bool   // the disk gave an error
 }
 
 // bytes returns nil if the file does not have them.
@@ -84,8 +87,9 @@ func (c *cursor) bytes(at Offset, n int) []byte {
 	if at < c.start || at+Offset(n) > c.start+Offset(len(c.buffer)) {
 		size := int(min(Offset(n+c.ahead), c.file.end-at))
 		c.start, c.buffer, c.ahead = at, slices.Grow(c.buffer[:0], size)[:size], min(2*c.ahead, mostAhead)
-		if c.store.files.ReadFile(c.file.name, int64(at), c.buffer) != nil {
-			c.buffer, c.failed = c.buffer[:0], true
+		c.file.unreadable = c.store.files.ReadFile(c.file.name, int64(at), c.buffer) != nil
+		if c.file.unreadable {
+			c.buffer = c.buffer[:0]
 			return nil
 		}
 	}
@@ -113,10 +117,14 @@ func (s *Store) records(f *file, from Offset) iter.Seq[rawRecord] {
 			c.buffer, s.spare = s.spare[last], s.spare[:last]
 		}
 		defer func() { s.spare = append(s.spare, c.buffer[:0]) }()
-		for at := max(from, 0); at < f.end && !f.removed && !c.failed; {
+		f.unreadable = false
+		for at := max(from, 0); at < f.end && !f.removed; {
 			raw, ok := c.recordAt(at)
 			if !ok {
-				s.damaged = true
+				s.spoil(f)
+				if f.unreadable {
+					return
+				}
 				at++
 				continue
 			}

@@ -5,6 +5,7 @@ package shelf
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"math/bits"
 	"slices"
 
@@ -45,13 +46,20 @@ func (r row) chunk() uint32 { return uint32(r.rest()>>withinBits) & (1<<chunkBit
 // A chunk is a stretch of a shelf. Naming it takes fewer bits than an epoch and an offset would, each with room for its worst case.
 type chunk struct {
 	shelf *shelf // nil once that is gone
-	start Offset
+	stretch
+}
+
+// A stretch is the bits of an offset and of a holder that a row has no room for.
+type stretch struct {
+	start   Offset
+	holders roster.ID
 }
 
 type index struct {
 	buckets [][]row
 	live    int
-	chunks  []chunk // the first is never used
+	chunks  []chunk
+	last    uint32 // the chunk of the last row that was added
 	// A chunk's number is free again once a whole sweep, begun after its shelf went, has taken out its rows.
 	retired, sweeping, free []uint32
 	swept                   int // buckets
@@ -71,7 +79,7 @@ func (x *index) bucket(k key) int {
 }
 
 func (x *index) add(sh *shelf, r savedRow) {
-	rest := uint64(r.holder)<<(64-holderBits) | uint64(x.chunkAt(sh, r.at))<<withinBits | uint64(r.at)&(1<<withinBits-1)
+	rest := uint64(r.holder)<<(64-holderBits) | uint64(x.chunkOf(sh, r))<<withinBits | uint64(r.at)&(1<<withinBits-1)
 	b := &x.buckets[x.bucket(r.key)]
 	if len(*b) == cap(*b) {
 		*b = withRoom(*b, len(*b)/16+1) // Go's own steps would waste a third.
@@ -85,22 +93,34 @@ func withRoom(rows []row, more int) []row {
 	return append(slices.Grow([]row(nil), len(rows)+more), rows...)
 }
 
-func (x *index) chunkAt(sh *shelf, at Offset) uint32 {
-	i := int(at >> withinBits)
-	for len(sh.chunks) <= i {
-		sh.chunks = append(sh.chunks, 0)
+func (x *index) chunkOf(sh *shelf, r savedRow) uint32 {
+	c := chunk{sh, stretch{r.at >> withinBits << withinBits, r.holder >> holderBits << holderBits}}
+	if x.chunks[x.last] == c {
+		return x.last
 	}
-	if sh.chunks[i] != 0 {
-		return sh.chunks[i]
+	number, known := sh.chunks[c.stretch]
+	if !known {
+		if sh.chunks == nil {
+			sh.chunks = map[stretch]uint32{}
+		}
+		number = x.freeChunk()
+		sh.chunks[c.stretch], x.chunks[number] = number, c
 	}
-	if last := len(x.free) - 1; last >= 0 {
-		sh.chunks[i], x.free = x.free[last], x.free[:last]
-	} else {
-		sh.chunks[i], x.chunks = uint32(len(x.chunks)), append(x.chunks, chunk{})
-	}
-	x.chunks[sh.chunks[i]] = chunk{sh, Offset(i) << withinBits}
-	return sh.chunks[i]
+	x.last = number
+	return number
 }
+
+func (x *index) freeChunk() (number uint32) {
+	if last := len(x.free) - 1; last >= 0 {
+		number, x.free = x.free[last], x.free[:last]
+		return number
+	}
+	x.chunks = append(x.chunks, chunk{})
+	return uint32(len(x.chunks) - 1)
+}
+
+// full leaves a quarter of the chunks' numbers for rewrites. It takes 768 GiB of shelves.
+func (x *index) full() bool { return len(x.chunks)-len(x.free) >= 1<<chunkBits*3/4 }
 
 // tend does the share of growing and sweeping that one new row calls for.
 func (x *index) tend() {
@@ -120,7 +140,7 @@ func (x *index) gone(r row) bool { return x.chunks[r.chunk()].shelf == nil }
 
 func (x *index) place(r row) Place {
 	c := x.chunks[r.chunk()]
-	return Place{c.shelf.epoch, c.start + Offset(r.low&(1<<withinBits-1)), roster.ID(r.rest() >> (64 - holderBits))}
+	return Place{c.shelf.epoch, c.start + Offset(r.low&(1<<withinBits-1)), c.holders + roster.ID(r.rest()>>(64-holderBits))}
 }
 
 func (x *index) count(k key) (n int) {
@@ -177,10 +197,8 @@ func (x *index) crowded(least int) (places []Place) {
 
 // retire hides a shelf's rows at once, and leaves their removal to sweep.
 func (x *index) retire(sh *shelf) {
-	for _, c := range sh.chunks {
-		if c != 0 {
-			x.chunks[c].shelf, x.retired = nil, append(x.retired, c)
-		}
+	for _, c := range slices.Sorted(maps.Values(sh.chunks)) {
+		x.chunks[c].shelf, x.retired = nil, append(x.retired, c)
 	}
 	x.live -= sh.kept
 }

@@ -5,15 +5,21 @@ package shelf
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// slackBytes is how much longer than twice its values the labels' file may grow.
-const slackBytes = 256 << 10
+const (
+	// slackBytes is how much longer than twice its values the labels' file may grow, before a new one begins.
+	slackBytes = 256 << 10
+	// copiesEach is how many summaries move to that with each value that is set.
+	copiesEach = 4
+)
 
 type labels struct {
-	files     []*file // the last is written to
+	files     []*file  // the last is written to
+	uncopied  []*shelf // whose summaries may be only in the others
 	state     []byte
 	liveBytes int
 }
@@ -48,14 +54,18 @@ func (s *Store) SetState(b []byte) bool {
 
 func (s *Store) setLabel(label *[]byte, k kind, serial uint64, b []byte) bool {
 	l := &s.labels
-	if len(l.files) == 0 || l.files[len(l.files)-1].end > Offset(2*l.liveBytes+slackBytes) {
-		s.compactLabels()
-	}
-	if len(b) > MaxLabelBytes || !s.writeLabel(k, serial, b) {
+	if len(b) > MaxLabelBytes || l.needFile() && !s.beginLabels() || !s.writeLabel(l.last(), k, serial, b) {
 		return false
 	}
 	l.set(label, b)
+	s.copyLabels()
 	return true
+}
+
+func (l *labels) last() *file { return l.files[len(l.files)-1] }
+
+func (l *labels) needFile() bool {
+	return len(l.files) == 0 || len(l.uncopied) == 0 && l.last().end > Offset(2*l.liveBytes+slackBytes)
 }
 
 func (l *labels) set(label *[]byte, b []byte) {
@@ -63,28 +73,36 @@ func (l *labels) set(label *[]byte, b []byte) {
 	*label = append([]byte(nil), b...)
 }
 
-func (s *Store) writeLabel(k kind, serial uint64, b []byte) bool {
+func (s *Store) writeLabel(f *file, k kind, serial uint64, b []byte) bool {
 	record := append(binary.AppendUvarint(beginRecord(s.writing[:0], k), serial), b...)
-	return s.write(s.labels.files[len(s.labels.files)-1], record)
+	return s.write(f, record)
 }
 
-// compactLabels copies the values to a new file. The older files stay until it has them all.
-func (s *Store) compactLabels() {
-	l := &s.labels
-	older := l.files
-	l.files = append(l.files, new(s.newFile(labelsFile, 0)))
-	if !s.writeLabel(stateKind, 0, l.state) {
-		return
+// beginLabels makes a new file, which begins with the state.
+func (s *Store) beginLabels() bool {
+	l, f := &s.labels, s.newFile(labelsFile, 0)
+	if !s.writeLabel(&f, stateKind, 0, l.state) {
+		return false
 	}
-	for _, sh := range s.shelves {
-		if sh.summary != nil && !s.writeLabel(summaryKind, sh.serial, sh.summary) {
+	l.files, l.uncopied = append(l.files, &f), slices.Clone(s.shelves)
+	return true
+}
+
+// copyLabels moves a few summaries to the last file. The others go once it has them all.
+func (s *Store) copyLabels() {
+	l := &s.labels
+	for copied := 0; len(l.uncopied) > 0; l.uncopied = l.uncopied[1:] {
+		sh := l.uncopied[0]
+		if sh.removed || sh.summary == nil {
+			continue
+		}
+		if copied++; copied > copiesEach || !s.writeLabel(l.last(), summaryKind, sh.serial, sh.summary) {
 			return
 		}
 	}
-	for _, f := range older {
-		s.remove(f)
+	for ; len(l.files) > 1; l.files = l.files[1:] {
+		s.remove(l.files[0])
 	}
-	l.files = l.files[len(older):]
 }
 
 // loadLabels takes the last of each value. It forgets a state that damage follows, as that may have been a later one.
@@ -110,11 +128,17 @@ func (s *Store) loadLabels(bySerial map[uint64]*shelf) {
 			l.set(&l.state, nil)
 		}
 	}
+	if len(l.files) > 1 {
+		l.uncopied = slices.Clone(s.shelves)
+	}
 }
 
+// forgetSummaries leaves the damaged files behind, unless the disk takes nothing.
 func (s *Store) forgetSummaries() {
 	for _, sh := range s.shelves {
 		s.labels.set(&sh.summary, nil)
 	}
-	s.compactLabels()
+	if s.beginLabels() {
+		s.copyLabels()
+	}
 }

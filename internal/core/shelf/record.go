@@ -63,7 +63,7 @@ func appendEntry(b []byte, e Entry) ([]byte, bool) {
 	b = binary.BigEndian.AppendUint16(beginRecord(b, k), e.Marks)
 	b = e.Pack(binary.AppendUvarint(b, e.Version))
 	back, ok := rawRecord{kind: k, body: b[headerBytes:]}.shelved()
-	return b, ok && back.Entry.Equal(e.Report) && e.Holder < 1<<holderBits
+	return b, ok && back.Entry.Equal(e.Report)
 }
 
 // shelved decodes a record of a shelf.

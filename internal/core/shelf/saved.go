@@ -19,7 +19,7 @@ const (
 	// blockRows fit in a record.
 	blockRows = 2048
 	// savedRowBytes are a key, a holder and an offset.
-	savedRowBytes = (keyBits + holderBits + 40) / 8
+	savedRowBytes = 5 + 4 + 5
 )
 
 type savedRow struct {
@@ -49,11 +49,16 @@ func appendBlock(b []byte, sh *shelf, to Offset, rows []savedRow) []byte {
 	b = binary.AppendUvarint(beginRecord(b, rowsKind), sh.serial)
 	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(sh.indexed)), uint64(to))
 	for _, r := range rows {
-		b = binary.BigEndian.AppendUint64(b, uint64(r.key)<<holderBits|uint64(r.holder))
-		b = binary.BigEndian.AppendUint32(append(b, byte(r.at>>32)), uint32(r.at))
+		b = append40(binary.BigEndian.AppendUint32(append40(b, uint64(r.key)), uint32(r.holder)), uint64(r.at))
 	}
 	return b
 }
+
+func append40(b []byte, n uint64) []byte {
+	return binary.BigEndian.AppendUint32(append(b, byte(n>>32)), uint32(n))
+}
+
+func read40(b []byte) uint64 { return uint64(b[0])<<32 | uint64(binary.BigEndian.Uint32(b[1:])) }
 
 func (raw rawRecord) block() (block, bool) {
 	r := wire.NewReader(raw.body)
@@ -64,8 +69,8 @@ func (raw rawRecord) block() (block, bool) {
 func (b block) rows() iter.Seq[savedRow] {
 	return func(yield func(savedRow) bool) {
 		for p := b.packed; len(p) > 0; p = p[savedRowBytes:] {
-			both, at := binary.BigEndian.Uint64(p), Offset(p[8])<<32|Offset(binary.BigEndian.Uint32(p[9:]))
-			if at >= b.from && at < b.to && !yield(savedRow{key(both >> holderBits), at, roster.ID(both & (1<<holderBits - 1))}) {
+			r := savedRow{key(read40(p)), Offset(read40(p[9:])), roster.ID(binary.BigEndian.Uint32(p[5:]))}
+			if r.at >= b.from && r.at < b.to && !yield(r) {
 				return
 			}
 		}
@@ -111,9 +116,10 @@ func (s *Store) saveBlock(sh *shelf) bool {
 	return true
 }
 
+// dropIndexFiles removes those that cover no shelf, or are damaged.
 func (s *Store) dropIndexFiles() {
 	s.saved.files = slices.DeleteFunc(s.saved.files, func(f *rowsFile) bool {
-		if f.newest < s.floor {
+		if f.newest < s.floor || f.spoilt {
 			s.remove(&f.file)
 		}
 		return f.removed
@@ -159,6 +165,7 @@ func (s *Store) loadIndex(bySerial map[uint64]*shelf) {
 	for i, size := range sizes {
 		s.index.buckets[i] = withRoom(nil, int(size))
 	}
+	s.dropIndexFiles()
 	for sh, b := range s.blocks(bySerial) {
 		for r := range b.rows() {
 			s.index.add(sh, r)

@@ -3,7 +3,7 @@
 // Invariants: bytes that are read back are the bytes that were appended, or the read fails. A crash leaves the
 // whole store as it was at one moment, which is no earlier than the last mark that the Disk called safe.
 //
-// The package performs no I/O of its own and is not safe for concurrent use.
+// The package performs no I/O of its own and is not safe for concurrent use. docs/shelves.md gives the format.
 package shelf
 
 import (
@@ -75,7 +75,8 @@ type shelf struct {
 	epoch   uint64
 	summary []byte
 	kept    int
-	chunks  []uint32 // the index's name for each chunkBytes of the file, or 0
+	chunks  map[stretch]uint32 // the index's numbers for its parts
+	draft   *draft             // or nil
 	// The index's files cover the shelf up to indexed. The rows of what follows are in unsaved.
 	indexed Offset
 	unsaved []savedRow
@@ -98,11 +99,18 @@ func (s *Store) begin(epoch uint64) *shelf {
 	if found {
 		return s.shelves[i]
 	}
+	sh := s.newShelf(epoch)
+	if sh != nil {
+		s.shelves = slices.Insert(s.shelves, i, sh)
+	}
+	return sh
+}
+
+func (s *Store) newShelf(epoch uint64) *shelf {
 	sh := &shelf{file: s.newFile(shelfFile, epoch), epoch: epoch}
 	if epoch < s.floor || s.files.AppendFile(sh.name, nil) != nil {
 		return nil
 	}
-	s.shelves = slices.Insert(s.shelves, i, sh)
 	return sh
 }
 
@@ -124,10 +132,10 @@ func (s *Store) End(epoch uint64) Offset {
 }
 
 // Append adds an entry, and moves the Disk's mark. ofItem is how many places Find would now give, up to MaxCount.
-// It fails if the disk has failed or fallen far behind, the epoch has been dropped, or the report is malformed.
+// It fails if the disk has failed or fallen far behind, the index is full, the epoch has been dropped, or the report is malformed.
 func (s *Store) Append(epoch uint64, e Entry) (at Offset, ofItem int, ok bool) {
 	record, ok := appendEntry(s.writing[:0], e)
-	if !ok {
+	if !ok || s.index.full() {
 		return 0, 0, false
 	}
 	sh, at, ok := s.shelve(epoch, record)
@@ -179,7 +187,7 @@ func (s *Store) Read(epoch uint64, at Offset) (Record, bool) {
 			return r, true
 		}
 	}
-	s.damaged = true
+	s.spoil(&sh.file)
 	return Record{}, false
 }
 
@@ -194,7 +202,7 @@ func (s *Store) Scan(epoch uint64, from Offset) iter.Seq[Record] {
 		for raw := range s.records(&sh.file, from) {
 			r, ok := raw.shelved()
 			if !ok {
-				s.damaged = true
+				s.spoil(&sh.file)
 			} else if !yield(r) {
 				return
 			}
@@ -235,6 +243,9 @@ func (s *Store) Drop(before uint64) {
 }
 
 func (s *Store) discard(sh *shelf) {
+	if sh.draft != nil { // First, or a start could take it for the shelf.
+		s.remove(&sh.draft.file)
+	}
 	s.saved.lag -= int64(sh.end - sh.indexed)
 	s.labels.liveBytes -= len(sh.summary)
 	s.index.retire(sh)
@@ -244,6 +255,16 @@ func (s *Store) discard(sh *shelf) {
 // Damaged says whether bytes have been found changed, or something that was synced was missing at the start.
 // Open reads little of the shelves, so a changed record may be found only when it is read.
 func (s *Store) Damaged() bool { return s.damaged }
+
+// Spoilt returns the epochs in whose shelves damage has been found since the start. Each start will find it again, until they are rewritten.
+func (s *Store) Spoilt() (epochs []uint64) {
+	for _, sh := range s.shelves {
+		if sh.spoilt {
+			epochs = append(epochs, sh.epoch)
+		}
+	}
+	return epochs
+}
 
 // Kept returns the number of kept entries.
 func (s *Store) Kept() int { return s.index.live }
