@@ -11,6 +11,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/lab/gateways"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/overlay"
@@ -120,6 +121,7 @@ func newSlice(o SliceOptions) (*slice, error) {
 		// The layout shuffles ids, so every third is as good as a third at random.
 		w.nodes = append(w.nodes, &node{world: w, id: roster.ID(i), liar: i%3 == 0, standIn: true})
 	}
+	w.gateways = gateways.New(w.signer, founded.TicketSecret, founded.Sources...)
 	w.buildMachines(1)
 	w.gatherLiars()
 	if !o.Calm { // A round trip takes 100 ms on average.
