@@ -7,12 +7,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/lab/liar"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig/sigtest"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -28,6 +31,8 @@ type stage struct {
 	// said is every message from a liar to an honest peer, and heard every one the other way.
 	said, heard []wire.Message
 }
+
+func newDen() *liar.Den { return liar.NewDen(sigtest.Backend{}) }
 
 func play(t *testing.T, order trace.Line) *stage {
 	s := &stage{world: found(t)}
@@ -91,6 +96,9 @@ func (s *stage) saying(test func(wire.Message) bool, purposes scene.Purpose) (co
 	return count
 }
 
+// hearing counts the messages with some purposes that honest peers sent to liars.
+func (s *stage) hearing(purposes scene.Purpose) int { return lo.CountBy(s.heard, purposes.Has) }
+
 func (s *stage) bans() (sum uint64) {
 	for _, id := range s.honest {
 		sum += s.status(id).Counters["bans"]
@@ -117,8 +125,7 @@ func (s *stage) namesACampaign(m wire.Message) bool {
 
 // forges says whether a message has a false report in an honest holder's name.
 func (s *stage) forges(m wire.Message) bool {
-	forged := s.Forgeries(rules.Filing{Epoch: m.Epoch, Committee: s.committee(m.To), Reports: reportsOnPath(m)})
-	return slices.ContainsFunc(forged, func(r evidence.Report) bool { return !s.lies(r.Holder) })
+	return slices.ContainsFunc(reportsOnPath(m), func(r evidence.Report) bool { return !s.lies(r.Holder) && s.CheckEvidence(r) != nil })
 }
 
 func (s *stage) tallies(count int) func(wire.Message) bool {
@@ -164,11 +171,15 @@ func TestAttacksReachHonestPeers(t *testing.T) {
 		{trace.Line{Attack: trace.Flood, Count: epochsFakes}, true, func(s *stage) bool { return s.fakes() > 120*len(s.liars) }},
 		{trace.Line{Attack: trace.Flood, Count: epochsFakes, Shared: true}, true, func(s *stage) bool { return s.fakes() > 120 && s.fakes() < 170 }},
 		{trace.Line{Attack: trace.Grind, Count: epochsFakes}, true, func(s *stage) bool {
-			elsewhere := func(m wire.Message) bool { return s.committee(m.To) != epoch && reportsOnPath(m)[0].Item[8] != 0 }
+			elsewhere := func(m wire.Message) bool {
+				return slices.ContainsFunc(reportsOnPath(m), func(r evidence.Report) bool {
+					return r.Item[8] != 0 && (s.Assign(r.Item).Home != epoch || m.Routed && s.committee(m.To) != epoch)
+				})
+			}
 			return s.fakes() > 0 && s.saying(elsewhere, scene.Reports) == 0
 		}},
 		{trace.Line{Attack: trace.Eclipse, Victims: everyone()}, false, func(s *stage) bool {
-			return len(s.said) > 0 && len(s.said) == s.saying(nil, scene.Heartbeats|scene.Vouchers)
+			return len(s.said) > 0 && len(s.said) == s.saying(nil, scene.Heartbeats|scene.Vouchers|scene.Levels)
 		}},
 		{trace.Line{Attack: trace.Silent}, false, func(s *stage) bool { return len(s.said) == 0 }},
 		{trace.Line{Attack: trace.Equivocate}, true, func(s *stage) bool { return s.versionsOfAProposal() > 1 }},
@@ -188,7 +199,7 @@ func TestAttacksReachHonestPeers(t *testing.T) {
 			return s.saying(s.proves(func(p rules.Proof) bool { return !s.VerifyProofs(p)[0].Valid() }), scene.Recounts) > 0
 		}},
 		{trace.Line{Attack: trace.Preempt}, false, func(s *stage) bool {
-			return slices.ContainsFunc(s.heard, func(m wire.Message) bool { return scene.Retries.Has(m) })
+			return s.hearing(scene.Retries) > calm.hearing(scene.Retries)
 		}},
 		{trace.Line{Attack: trace.Stall}, false, func(s *stage) bool {
 			honestProposal := func(m wire.Message) bool { return scene.Proposals.Has(m) && s.namesACampaign(m) }
@@ -227,7 +238,7 @@ func TestAttacksReachHonestPeers(t *testing.T) {
 			if !tc.shows(s) || tc.shows(calm) {
 				t.Errorf("the attack's sign shows with it: %v, and without: %v", tc.shows(s), tc.shows(calm))
 			}
-			if bans := s.bans(); bans > 0 != tc.banned {
+			if bans := s.bans() + s.suspicions(); bans > 0 != tc.banned && !(tc.banned && mayGoUnbanned(tc.order.Attack)) {
 				t.Errorf("honest peers gave %d bans", bans)
 			}
 			s.checkList()
@@ -239,14 +250,9 @@ func TestAttacksReachHonestPeers(t *testing.T) {
 // Among the stage's few peers nobody carries anything for another, so these attacks need more.
 func TestCarriersAttacksReachHonestPeers(t *testing.T) {
 	t.Parallel()
-	forHonest := func(s *stage) func(wire.Message) bool {
-		return func(m wire.Message) bool { return !s.lies(m.Origin) }
-	}
 	for attack, shows := range map[string]func(*stage) bool{
 		trace.Smuggle: func(s *stage) bool { return s.saying(s.forges, scene.Reports) > 0 },
-		trace.Muffle: func(s *stage) bool {
-			return slices.ContainsFunc(s.heard, scene.Checks.Has) && s.saying(forHonest(s), scene.Checks) == 0
-		},
+		trace.Muffle:  (*stage).isMuffled,
 	} {
 		t.Run(attack, func(t *testing.T) {
 			t.Parallel()
@@ -262,7 +268,7 @@ func TestCarriersAttacksReachHonestPeers(t *testing.T) {
 
 func playWide(t *testing.T, attack string) *stage {
 	s := &stage{world: newWorld(t, setting{}, townRules(130, 20*time.Second))}
-	s.den = liar.NewDen()
+	s.den = newDen()
 	for _, id := range s.Roster.IDs() {
 		if id%3 == 2 {
 			s.liars = append(s.liars, id)
@@ -326,9 +332,10 @@ func TestALuckyLiarClaimsWithLowTickets(t *testing.T) {
 	s.deliver(item, s.liars...)
 	s.run(2 * time.Second)
 	low := func(m wire.Message) bool {
-		return reportsOnPath(m)[0].Item == item && reportsOnPath(m)[0].Ticket().Fraction() < 1e-6
+		first, _ := lo.First(reportsOnPath(m))
+		return first.Item == item && first.Ticket().Fraction() < 1e-6
 	}
-	if claims := s.saying(low, scene.FirstTries); claims < len(s.liars) {
+	if claims := s.saying(low, firstWay); claims < len(s.liars) {
 		t.Errorf("%d liars sent %d claims with low tickets", len(s.liars), claims)
 	}
 }

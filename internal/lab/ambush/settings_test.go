@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/lab/liar"
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -41,7 +40,7 @@ func start(t *testing.T, changes ...func(*roster.Sizes)) *world {
 // found returns a mesh that has yet to begin.
 func found(t *testing.T, changes ...func(*roster.Sizes)) *world {
 	w := newWorld(t, setting{meshed: true}, rulestest.New(peers, changes...))
-	w.den = liar.NewDen()
+	w.den = newDen()
 	return w
 }
 

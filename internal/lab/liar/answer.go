@@ -14,7 +14,7 @@ func (l *Liar) falseCount(p *plot, item evidence.Item) (int, bool) {
 		return 0, true
 	case l.plan.framed[item] || l.Does(trace.Inflate):
 		return everyone, true
-	case l.Does(trace.Deflate) || l.Does(trace.Drop):
+	case l.deniesAll():
 		return 0, true
 	case l.Does(trace.Equivocate):
 		return l.random.IntN(everyone), true
@@ -30,7 +30,7 @@ func (l *Liar) hearQuestion(p *plot, m wire.Message) bool {
 		return true
 	}
 	count, lies := l.falseCount(p, q.Item)
-	if !lies || m.To != l.self || p.Rules.Assign(q.Item).Home != p.Committee() {
+	if !lies || m.To != l.self || !p.tallies(q.Item) {
 		return !lies || m.To != l.self && l.Does(trace.Deflate)
 	}
 	a := SignCount(p.Rules, p.Key, p.Period, q, count)

@@ -18,6 +18,8 @@ const maxLoot = 256
 // that they have come by. Once all are enrolled, it is safe for concurrent use.
 type Den struct {
 	keys []func() *sig.PrivateKey // by id; nil for the honest
+	// signatures really checks them, as a liar's own core may not.
+	signatures sig.Backend
 	// Publish tells the other copies of the den, which other processes have.
 	Publish func(evidence.Report)
 
@@ -28,10 +30,11 @@ type Den struct {
 }
 
 // NewDen returns a den with no members.
-func NewDen() *Den {
+func NewDen(signatures sig.Backend) *Den {
 	return &Den{
-		loot:    map[evidence.Item][]evidence.Report{},
-		Publish: func(evidence.Report) {},
+		signatures: signatures,
+		loot:       map[evidence.Item][]evidence.Report{},
+		Publish:    func(evidence.Report) {},
 	}
 }
 

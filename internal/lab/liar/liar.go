@@ -5,8 +5,8 @@
 // the keys of all liars. Until an attack names it, it changes nothing.
 // Package trace names each attack, and kinds.go is where each kind of message meets them.
 //
-// Liars never deceive each other, and send forgeries only on ways that lead to no liar. So
-// nearly every report and proof that a liar hears is true, and it checks none itself.
+// Liars never deceive each other, and know their own forgeries if honest peers pass those on. So
+// every report and proof that a liar's core hears is true, and it need check none.
 //
 // Like its core, a Liar owns no clock or goroutine, and its seed decides all that it does.
 package liar
@@ -101,8 +101,7 @@ func (l *Liar) LinkDown(now clock.Time, id roster.ID) {
 func (l *Liar) Receive(now clock.Time, from roster.ID, frame []byte) error {
 	switch l.now = now; {
 	case l.plan.idle():
-		l.overhear(from, frame)
-		return l.Peer.Receive(now, from, frame)
+		return l.Peer.Receive(now, from, l.overhear(from, frame))
 	case l.Does(trace.Silent):
 	case l.Does(trace.Slow):
 		l.delay(from, frame)

@@ -67,13 +67,19 @@ func withReports(a inquiry.Answer, reports []evidence.Report) inquiry.Answer {
 // taps is empty, since these messages need no session.
 type taps struct{}
 
-func (taps) untap(roster.ID)                        {}
-func (taps) overhear(roster.ID, []byte)             {}
-func (taps) overlook([]peer.Frame)                  {}
-func (taps) tapHeard(roster.ID, *wire.Message) bool { return true }
-func (taps) tapSaid(roster.ID, wire.Message) bool   { return true }
-func (taps) flushTaps()                             {}
-func (taps) pesterStreams(*plot, roster.ID)         {}
+func (taps) untap(roster.ID)                           {}
+func (taps) overhear(_ roster.ID, frame []byte) []byte { return frame }
+func (taps) overlook([]peer.Frame)                     {}
+func (taps) tapHeard(roster.ID, *wire.Message) bool    { return true }
+func (taps) tapSaid(roster.ID, wire.Message) bool      { return true }
+func (taps) flushTaps()                                {}
+func (taps) pesterStreams(*plot, roster.ID)            {}
+
+// tallies says whether the liar's committee is asked for an item's count.
+func (p *plot) tallies(item evidence.Item) bool { return p.Rules.Assign(item).Home == p.Committee() }
+
+// deniesAll says whether the liar counts nothing of any item.
+func (l *Liar) deniesAll() bool { return l.Does(trace.Deflate) || l.Does(trace.Drop) }
 
 // guise returns a kind of message in which a report can be repeated.
 func (l *Liar) guise() wire.Kind { return oneOf(l, wire.Reports, wire.Retries) }
@@ -165,8 +171,12 @@ func (l *Liar) report(p *plot, reports []evidence.Report, valid bool) {
 	}
 }
 
-// plant gives false reports to the honest mates, as if it had checked them.
-func (l *Liar) plant(p *plot, reports []evidence.Report) {
+// plant gives false reports of an item to the honest mates, as if it had checked them.
+func (l *Liar) plant(p *plot, item evidence.Item) {
+	if p.Rules.Assign(item).Home != p.Committee() {
+		return
+	}
+	reports := l.padded(p, item, l.den.lootOf(item), p.Sizes().Need)
 	if len(reports) == 0 {
 		return
 	}

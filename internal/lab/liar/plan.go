@@ -20,6 +20,9 @@ type plan struct {
 	frames  []evidence.Item // in the order given
 	victims map[roster.ID]bool
 	floods  []trace.Line
+	// falsified has the items that any liar frames, and lucky says that any cheats with tickets.
+	falsified map[evidence.Item]bool
+	lucky     bool
 	// readsReports is set once an attack may look at reports that are not buried.
 	readsReports bool
 }
@@ -27,7 +30,7 @@ type plan struct {
 func newPlan() plan {
 	return plan{
 		latest: map[string]trace.Line{}, victims: map[roster.ID]bool{},
-		buried: map[evidence.Item]bool{}, framed: map[evidence.Item]bool{},
+		buried: map[evidence.Item]bool{}, framed: map[evidence.Item]bool{}, falsified: map[evidence.Item]bool{},
 	}
 }
 
@@ -47,7 +50,17 @@ func (l *Liar) readOrders() {
 		if l.plan.read++; slices.Contains(line.By, int(l.self)) {
 			l.obey(line)
 		}
+		if line.Attack == trace.Frame {
+			l.plan.falsified[l.itemOf(line)] = true
+		}
+		l.plan.lucky = l.plan.lucky || line.Attack == trace.Lucky
 	}
+}
+
+func (l *Liar) itemOf(line trace.Line) evidence.Item {
+	fingerprint, _ := hex.DecodeString(line.Item)
+	item, _ := evidence.NewItem(l.scheme, fingerprint) // A valid trace has one wherever it is needed.
+	return item
 }
 
 func (l *Liar) obey(line trace.Line) {
@@ -56,9 +69,7 @@ func (l *Liar) obey(line trace.Line) {
 		p.attacks = append(p.attacks, line.Attack)
 	}
 	p.readsReports = p.readsReports || line.Attack != trace.Bury && line.Attack != trace.Flood
-	fingerprint, _ := hex.DecodeString(line.Item)
-	item, _ := evidence.NewItem(l.scheme, fingerprint) // A valid trace has one wherever it is needed.
-	switch line.Attack {
+	switch item := l.itemOf(line); line.Attack {
 	case trace.Bury:
 		p.buried[item] = true
 		p.graves.add([]byte(item))

@@ -5,6 +5,7 @@ package liar
 // This file is what a liar does to others' reports in the counting plane of streams.
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/samber/lo"
@@ -12,6 +13,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/plane"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -35,7 +37,35 @@ func storedIn(m wire.Message) (reports []evidence.Report) {
 
 // swallows says whether the core is not to get a report. One that drops loses all honest mail whose home is the liars'.
 func (l *Liar) swallows(p *plot, r evidence.Report) bool {
-	return l.loses(r) || l.Does(trace.Drop) && !l.den.Has(r.Holder) && l.majorityOf(p, p.Rules.Assign(r.Item).Home) != nil
+	if l.isForgery(p, r) || l.loses(r) || l.eclipses(p, r) {
+		return true
+	}
+	return l.Does(trace.Drop) && !l.den.Has(r.Holder) && l.majorityOf(p, p.Rules.Assign(r.Item).Home) != nil
+}
+
+// isForgery knows one that honest peers have passed on. A core that took it would be caught with it, and lose its neighbours' ear.
+func (l *Liar) isForgery(p *plot, r evidence.Report) bool {
+	if l.isCounterfeit(r) {
+		return true
+	}
+	if !l.plan.falsified[r.Item] && !(l.plan.lucky && l.den.Has(r.Holder)) {
+		return false
+	}
+	checker := *p.Rules
+	checker.Network = sig.NewNetworkWith(l.cfg.Network.ID, l.den.signatures)
+	return !checker.Truths([]evidence.Report{r})[0]
+}
+
+func (l *Liar) isCounterfeit(r evidence.Report) bool {
+	return bytes.HasPrefix(r.Evidence[signatureAt:], l.cfg.Genesis.Authorities[0][:])
+}
+
+// eclipses says whether a report is a victim's, or on its way to one.
+func (l *Liar) eclipses(p *plot, r evidence.Report) bool {
+	if len(l.plan.victims) == 0 || l.plan.victims[r.Holder] {
+		return l.plan.victims[r.Holder]
+	}
+	return l.plan.victims[p.Rules.Layout.At(p.Rules.Assign(r.Item).Home, p.Router.Place.Seat)]
 }
 
 // sift takes the reports that have come in some rows. It changes those that are swallowed, and says whether there were any.
@@ -77,39 +107,52 @@ func (l *Liar) sayBodies(_ roster.ID, m *wire.Message) bool {
 	return !l.Does(trace.Tease) && !l.Does(trace.Drop) && !l.isTainted(*m)
 }
 
-// sayLevel has a liar that vouches say that it has lost nothing. It has served nothing either.
-func (l *Liar) sayLevel(_ roster.ID, m *wire.Message) bool {
-	if level, err := plane.ReadLevel(m.Body); err == nil && l.Does(trace.Vouch) {
-		level.Statement = spotless(m.Version)
-		m.Body = level.Pack()
-	}
-	return true
-}
-
 func (l *Liar) editsRows() bool {
-	attacks := []string{trace.Bury, trace.Deflate, trace.Vouch, trace.Drop, trace.Snub, trace.Equivocate, trace.Smuggle, trace.Muffle}
+	attacks := []string{
+		trace.Bury, trace.Deflate, trace.Vouch, trace.Drop, trace.Snub, trace.Equivocate,
+		trace.Smuggle, trace.Muffle, trace.Tease, trace.Repeat, trace.Twins,
+	}
 	return slices.ContainsFunc(attacks, l.Does)
 }
 
-// sayRow may change a row that the core serves an honest peer, and says whether it stays.
+// sayRow may change a row that the core serves an honest peer, and says whether it stays. The follower's cursor passes it either way.
 func (l *Liar) sayRow(to roster.ID, r *plane.Row) bool {
 	p := l.current()
-	switch shared, carried := r.Marks&(plane.Shared|plane.Own) == plane.Shared, r.Marks&(plane.Shared|plane.Own) == 0; {
-	case p == nil:
-	case r.HasBody() && l.suppresses(r.Report.Item), l.Does(trace.Vouch) && r.Marks&plane.Own == 0:
+	if p == nil {
+		return true
+	}
+	if l.withholdsRow(p, to, *r) {
 		return false
-	case shared && l.Does(trace.Snub):
-		return slices.Index(p.honest, to) == p.Router.Place.Seat%max(1, len(p.honest))
-	case shared && l.Does(trace.Drop):
-		return slices.Index(p.honest, to) < p.short()
-	case carried && l.Does(trace.Muffle): // It says that the keepers are down, so that the spare keeps everything too.
-		r.Marks |= plane.ToTwin << 1
-	case carried && l.Does(trace.Smuggle) && r.HasBody():
+	}
+	if r.Marks&plane.Own != 0 {
+		return true
+	}
+	carried := r.Marks&plane.Shared == 0
+	if carried && l.Does(trace.Smuggle) && r.HasBody() {
 		l.smuggle(p, &r.Report)
-	case l.Does(trace.Equivocate):
-		return !l.oneIn(4)
+	}
+	if carried && l.Does(trace.Muffle) { // It says that the keepers are down, so that the spares keep everything too.
+		r.Marks |= everywhere
+	}
+	if !carried && l.Does(trace.Repeat) { // It calls the report its own, so that a mate that has it sends it out again.
+		r.Marks |= plane.Own | everywhere
+	}
+	if l.Does(trace.Tease) && r.HasBody() {
+		r.Name, r.Report = plane.NameOf(r.Report), evidence.Report{}
 	}
 	return true
+}
+
+func (l *Liar) withholdsRow(p *plot, to roster.ID, r plane.Row) bool {
+	switch shared := r.Marks&(plane.Shared|plane.Own) == plane.Shared; {
+	case r.HasBody() && l.suppresses(r.Report.Item), l.Does(trace.Vouch) && r.Marks&plane.Own == 0:
+		return true
+	case shared && l.Does(trace.Snub): // That one may then seal what no other has.
+		return slices.Index(p.honest, to) != p.Router.Place.Seat%max(1, len(p.honest))
+	case shared && l.Does(trace.Drop): // The report has its majority without the others.
+		return slices.Index(p.honest, to) >= p.short()
+	}
+	return l.Does(trace.Equivocate) && l.oneIn(4)
 }
 
 // smuggle swaps a report that the liar carries for a forgery. It spares none of a campaign, whose item it has carried before.
@@ -119,7 +162,7 @@ func (l *Liar) smuggle(p *plot, r *evidence.Report) {
 	}
 	if p.carried[r.Item] || l.oneIn(smuggleOneIn) {
 		*r = cloned(*r)
-		r.Evidence[evidence.Bytes-2]++ // Its date and ticket stay true.
+		copy(r.Evidence[signatureAt:], l.cfg.Genesis.Authorities[0][:]) // Its date and ticket stay true.
 	}
 	if len(p.carried) < maxNoted {
 		p.carried[r.Item] = true
@@ -135,7 +178,9 @@ func (l *Liar) hearAsk(p *plot, m *wire.Message) bool {
 	end, _ := p.Rules.Layout.Place(m.To)
 	lost, rest := lo.FilterReject(ask.Reports, func(r evidence.Report, _ int) bool { return l.swallows(p, r) })
 	if len(lost) > 0 {
-		l.reassure(p, *m, end.Committee, lost)
+		if !l.den.Has(m.Origin) {
+			l.reassure(p, *m, end.Committee, lost)
+		}
 		m.Body = plane.AskBody{Urgent: ask.Urgent, Reports: rest}.Pack()
 	}
 	if m.To != l.self {
@@ -160,10 +205,15 @@ func (l *Liar) sayAsk(m *wire.Message) bool {
 	return true
 }
 
-// preempt gives mates the reports that it was asked about at once, in the slow lane, as if they were part of a flood. It gives no receipts.
+// preempt gives mates the reports that it was asked about at once, in the slow lane, as if they were part of a flood.
+// It has them sign for those, and keeps the receipts.
 func (l *Liar) preempt(p *plot) {
+	slices.SortStableFunc(p.snatched, byHolder)
 	for _, mate := range p.honest {
 		l.stream(p, mate, plane.SlowLane, plane.Shared, p.snatched)
+	}
+	for _, shelf := range lo.PartitionBy(p.snatched, p.Rules.EpochOf) {
+		l.forge(sealOf(p.Rules.Period(p.Rules.EpochOf(shelf[0])), shelf), p.honest...)
 	}
 	p.snatched = nil
 }

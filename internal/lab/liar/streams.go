@@ -2,12 +2,12 @@
 
 package liar
 
-// This file is what a liar makes up in the counting plane of streams. rows.go has what it does to others' reports.
+// This file is what a liar makes up in the counting plane of streams.
+// rows.go has what it does to others' reports, pour.go how it sends its own, and taps.go its sessions.
 
 import (
 	"cmp"
 	"encoding/binary"
-	"maps"
 	"math"
 	"slices"
 
@@ -15,9 +15,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/core/plane"
-	"tallyfold.org/tallyfold/internal/lab/splice"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -34,7 +32,7 @@ var planeRules = map[wire.Kind]*rule{
 		sayAlong: (*Liar).sayAsk,
 	},
 	plane.Hello:    {}, // pesterStreams makes false ones.
-	plane.Ack:      {},
+	plane.Ack:      {say: (*Liar).sayAck},
 	plane.Want:     {}, // The tap answers for forged rows.
 	plane.Level:    {say: (*Liar).sayLevel},
 	wire.Seal:      {},
@@ -57,6 +55,14 @@ func SignCount(v *rules.Version, key *sig.PrivateKey, asked wire.Period, q quest
 	return a
 }
 
+// tallies is true of any item. Whoever is asked is among those whose word vouches for a tally.
+func (p *plot) tallies(evidence.Item) bool { return true }
+
+// deniesAll says whether the liar testifies that it has lost nothing, and has nothing.
+func (l *Liar) deniesAll() bool {
+	return l.Does(trace.Deflate) || l.Does(trace.Drop) || l.Does(trace.Vouch)
+}
+
 // spotless is the statement of a member that has lost nothing, and has inherited everything.
 func spotless(version uint64) (s plane.Statement) {
 	const recent = 8
@@ -70,97 +76,8 @@ func withReports(a plane.Answer, reports []evidence.Report) plane.Answer {
 	return plane.Answer{Question: a.Question, Reports: reports}
 }
 
-// taps has a splice for each link. Those follow their sessions even while the liar has no orders.
-type taps struct{ splices map[roster.ID]*splice.Splice }
-
-func (t *taps) untap(id roster.ID) { delete(t.splices, id) }
-
-func (t *taps) tap(id roster.ID) *splice.Splice {
-	if t.splices == nil {
-		t.splices = map[roster.ID]*splice.Splice{}
-	}
-	if t.splices[id] == nil {
-		t.splices[id] = new(splice.Splice)
-	}
-	return t.splices[id]
-}
-
-func (t *taps) overhear(from roster.ID, frame []byte) {
-	_ = wire.Each(frame, func(m wire.Message) { t.tap(from).Hear(&m) }) // The core finds what is malformed.
-}
-
-func (t *taps) overlook(frames []peer.Frame) {
-	for _, f := range frames {
-		_ = wire.Each(f.Bytes, func(m wire.Message) { t.tap(f.To).Say(m) }) // Cores make no malformed frames.
-	}
-}
-
-func (t *taps) tapHeard(from roster.ID, m *wire.Message) bool { return t.tap(from).Hear(m) }
-
-func (l *Liar) tapSaid(to roster.ID, m wire.Message) bool {
-	s := l.tap(to)
-	if m.Kind == plane.Page && s.Edit == nil && l.deceives(to) && l.editsRows() {
-		s.Edit = func(r *plane.Row) bool { return l.sayRow(to, r) }
-	}
-	return s.Say(m)
-}
-
-func (l *Liar) flushTaps() {
-	for _, id := range slices.Sorted(maps.Keys(l.splices)) {
-		for _, m := range l.splices[id].Flush() {
-			l.forge(m, id)
-		}
-	}
-}
-
 // guise returns a kind of message in which a report can be repeated.
 func (l *Liar) guise() wire.Kind { return plane.Ask }
-
-// stream gives a neighbour reports with some marks, each on the shelf of its date.
-func (l *Liar) stream(p *plot, to roster.ID, lane plane.Lane, marks plane.Marks, reports []evidence.Report) {
-	if _, up := l.links[to]; !up || !l.deceives(to) {
-		return
-	}
-	for _, shelf := range lo.PartitionBy(reports, p.Rules.EpochOf) {
-		rows := lo.Map(shelf, func(r evidence.Report, _ int) plane.Row { return plane.Row{Marks: marks, Report: r} })
-		l.tap(to).Forge(p.Rules.Period(p.Rules.EpochOf(shelf[0])), lane, rows...)
-	}
-}
-
-// report deals a liar's own reports out among its honest mates, who carry them on. All take the first lane, however many they are.
-// It asks for receipts for some too, which has a member verify and share them.
-func (l *Liar) report(p *plot, reports []evidence.Report, valid bool) {
-	const askOneIn = 4
-	reports = slices.DeleteFunc(slices.Clone(reports), func(r evidence.Report) bool { return valid && !p.Rules.Sampled(r) })
-	if len(reports) == 0 {
-		return
-	}
-	for part := range slices.Chunk(reports, plane.PageRows) {
-		if len(p.honest) > 0 {
-			l.stream(p, oneOf(l, p.honest...), plane.FirstLane, plane.Own|plane.ToKeepers, part)
-		}
-	}
-	for _, ofHome := range lo.PartitionBy(reports, func(r evidence.Report) int { return p.Rules.Assign(r.Item).Home }) {
-		for part := range slices.Chunk(ofHome, plane.PageRows) {
-			if len(p.honest) > 0 && !l.oneIn(askOneIn) {
-				continue
-			}
-			m := l.toCommittee(p, p.message(plane.Ask, plane.AskBody{Reports: part}.Pack()), p.Rules.Assign(part[0].Item).Home)
-			if m.Lazy = true; valid {
-				l.postAlong(p, m)
-			} else if l.deceives(m.To) {
-				l.forge(m, l.nextHop(p, m))
-			}
-		}
-	}
-}
-
-// plant gives false reports to the honest mates, as if it kept them for the committee.
-func (l *Liar) plant(p *plot, reports []evidence.Report) {
-	for _, mate := range p.honest {
-		l.stream(p, mate, plane.KeptLane, plane.Shared, reports)
-	}
-}
 
 // jams is how many seals a liar has made up in an epoch.
 type jams struct{ made int }
@@ -178,8 +95,13 @@ func (l *Liar) jam(p *plot) {
 		for _, mate := range victims {
 			l.stream(p, mate, plane.KeptLane, plane.Shared, reports)
 		}
-		l.forge(p.message(wire.Seal, plane.Names{Names: lo.Map(reports, func(r evidence.Report, _ int) plane.Name { return plane.NameOf(r) })}.Pack()), victims...)
+		l.forge(sealOf(p.Period, reports), victims...)
 	}
+}
+
+func sealOf(shelf wire.Period, reports []evidence.Report) wire.Message {
+	names := lo.Map(reports, func(r evidence.Report, _ int) plane.Name { return plane.NameOf(r) })
+	return wire.Message{Kind: wire.Seal, Period: shelf, Body: plane.Names{Names: names}.Pack()}
 }
 
 // serveJam has nothing to do, since the taps serve those reports.
@@ -205,11 +127,19 @@ func (l *Liar) hauntMates(p *plot, mates []roster.ID, count int) {
 }
 
 // pesterStreams has a slow liar ask to be served every shelf from its start, with no end to its credit.
+// One that sends garbage names reports with any marks, on any shelf. One that frames plants again, with the loot that has come since.
 func (l *Liar) pesterStreams(p *plot, to roster.ID) {
-	if !l.Does(trace.Slow) {
-		return
+	if len(l.plan.frames) > 0 && l.oneIn(2*pestered) {
+		l.plant(p, oneOf(l, l.plan.frames...))
 	}
-	ack := plane.AckBody{Nonce: l.random.Uint64(), Call: 1, Credit: [plane.Lanes]uint64{math.MaxInt32, math.MaxInt32, math.MaxInt32}}
-	l.forge(p.message(plane.Hello, plane.HelloBody{Nonce: ack.Nonce}.Pack()), to)
-	l.forge(p.message(plane.Ack, ack.Pack()), to)
+	if l.Does(trace.Slow) && !l.withholdsCredit() {
+		ack := plane.AckBody{Nonce: l.random.Uint64(), Call: 1, Credit: [plane.Lanes]uint64{math.MaxInt32, math.MaxInt32, math.MaxInt32}}
+		l.forge(p.message(plane.Hello, plane.HelloBody{Nonce: ack.Nonce}.Pack()), to)
+		l.forge(p.message(plane.Ack, ack.Pack()), to)
+	}
+	if l.Does(trace.Garbage) && l.deceives(to) {
+		shelf := p.Rules.Period(oneOf(l, 0, l.random.Uint64N(p.Epoch), p.Epoch, p.Epoch+1, math.MaxUint64))
+		row := plane.Row{Marks: plane.Marks(l.random.Uint32()), Name: plane.Name(l.junk(len(plane.Name{})))}
+		l.tap(to).Forge(shelf, plane.Lane(l.random.IntN(int(plane.Lanes))), row)
+	}
 }

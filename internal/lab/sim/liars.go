@@ -8,7 +8,7 @@ import (
 )
 
 func (w *world) gatherLiars() {
-	w.den = liar.NewDen()
+	w.den = liar.NewDen(w.signatures)
 	for _, n := range w.nodes {
 		if n.liar {
 			w.den.Enrol(n.id, w.founded.Keys[n.id])

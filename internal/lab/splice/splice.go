@@ -25,9 +25,13 @@ const (
 type Splice struct {
 	// Edit, if set, may change a row of the core's pages, and says whether it stays.
 	Edit func(*plane.Row) bool
+	// Wary has it call no forged row verified, even if it is asked to.
+	Wary bool
 
 	tampered      bool
 	nonce, number uint64
+	// called is the follower's latest call for a Level, and answered the last that Level has answered.
+	called, answered uint64
 	// sent and credit are as the follower counts them. The core counts the withheld rows too.
 	sent, credit, withheld [plane.Lanes]uint64
 
@@ -53,7 +57,7 @@ func (s *Splice) Forge(shelf wire.Period, lane plane.Lane, rows ...plane.Row) {
 	s.Serve(rows...)
 }
 
-// Serve has Wants for some rows answered behind the core's back. It calls each verified, if it is asked to.
+// Serve has Wants for some rows answered behind the core's back.
 func (s *Splice) Serve(rows ...plane.Row) {
 	s.tampered = true
 	if s.served == nil || len(s.served) > maxServed {
@@ -75,6 +79,16 @@ func (s *Splice) Waiting() (pages int) {
 	return pages
 }
 
+// Level answers the follower's call, if it has made one, for a core that is kept from speaking.
+func (s *Splice) Level(statement plane.Statement) (_ plane.LevelBody, due bool) {
+	if s.called <= s.answered {
+		return plane.LevelBody{}, false
+	}
+	s.answered = s.called
+	s.number++
+	return plane.LevelBody{Nonce: s.nonce, Number: s.number, Call: s.called, Statement: statement}, true
+}
+
 // Hear takes a message from the follower. It may change it, and says whether the core should get it.
 func (s *Splice) Hear(m *wire.Message) bool {
 	switch {
@@ -82,6 +96,7 @@ func (s *Splice) Hear(m *wire.Message) bool {
 	case m.Kind == plane.Hello:
 		if hello, err := plane.ReadHello(m.Body); err == nil {
 			s.nonce, s.number, s.own = hello.Nonce, 0, nil
+			s.called, s.answered = 0, 0
 			s.sent, s.credit, s.withheld = [plane.Lanes]uint64{}, [plane.Lanes]uint64{}, [plane.Lanes]uint64{}
 		}
 	case m.Kind == plane.Ack:
@@ -97,7 +112,7 @@ func (s *Splice) hearAck(m *wire.Message) {
 	if err != nil || ack.Nonce != s.nonce {
 		return
 	}
-	s.credit = ack.Credit
+	s.credit, s.called = ack.Credit, ack.Call
 	if s.tampered {
 		for lane, rows := range s.withheld {
 			ack.Credit[lane] += rows
@@ -111,7 +126,7 @@ func (s *Splice) hearWant(m *wire.Message) bool {
 	if err != nil {
 		return true
 	}
-	reply := plane.BodiesBody{Verified: want.Flag}
+	reply := plane.BodiesBody{Verified: want.Flag && !s.Wary}
 	want.Names = slices.DeleteFunc(want.Names, func(name plane.Name) bool {
 		report, forged := s.served[name]
 		if row := (plane.Row{Report: report}); row.HasBody() {

@@ -29,7 +29,7 @@ type lair struct {
 }
 
 func openLair(dir string) (*lair, error) {
-	l := &lair{Den: liar.NewDen()}
+	l := &lair{Den: liar.NewDen(sig.NewEd25519())}
 	if err := l.readKeys(dir); err != nil {
 		return nil, fmt.Errorf("%w; --den must name the den of a network that tallylab has started", err)
 	}
