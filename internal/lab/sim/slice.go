@@ -132,7 +132,6 @@ func newSlice(o SliceOptions) (*slice, error) {
 	}
 	s := &slice{world: w, SliceOptions: o, scheme: scheme, draws: draws, runs: map[int]bool{}, juries: map[uint64][]*rules.Jury{}}
 	s.rules = &rules.Version{Genesis: founded.Genesis, Network: w.signer, Roster: founded.Roster, Layout: w.layout(w.signer.ID, founded.Roster)}
-	s.byTerm = map[uint64]evidence.Report{}
 	s.byItem, s.epochs = map[evidence.Item]*auditedItem{}, map[roster.ID]uint64{}
 	w.standIns = newStandIns(s)
 	return s, s.choose()

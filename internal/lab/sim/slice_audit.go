@@ -59,7 +59,6 @@ type Cost struct {
 type audit struct {
 	followed, unlisted []*auditedItem
 	byItem             map[evidence.Item]*auditedItem
-	byTerm             map[uint64]evidence.Report
 	epochs             map[roster.ID]uint64 // the last that each peer answered with
 	cutAt              time.Duration
 	looks, staleLooks  int

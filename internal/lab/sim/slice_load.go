@@ -15,7 +15,6 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // The first byte of a fingerprint says whether the liars bury it.
@@ -47,19 +46,10 @@ func (s *slice) itemWhere(mark byte, wanted func(rules.Assignment) bool) evidenc
 	}
 }
 
-func (s *slice) isBuried(m wire.Message) bool {
-	if m.Kind == wire.Probe || m.Kind == wire.Missing {
-		if m.Kind == wire.Missing {
-			m.Body = rules.ReadMissing(m.Body).Terms
-		}
-		return slices.ContainsFunc(slices.Collect(rules.Terms(m.Body)), func(term uint64) bool {
-			r, audited := s.byTerm[term]
-			return audited && r.Item.Fingerprint()[0] == buried
-		})
-	}
+// beginsBuried says whether some bytes begin with a buried item.
+func beginsBuried(body []byte) bool {
 	const markAt = 2 // after the item's length and scheme
-	ofItems := m.Kind != wire.Receipt && m.Kind != wire.Question && m.Kind != wire.Answer
-	return ofItems && len(m.Body) > markAt && m.Body[markAt] == buried
+	return len(body) > markAt && body[markAt] == buried
 }
 
 // atRate does something at random moments, so many times a second.
@@ -173,7 +163,8 @@ func (s *slice) campaign(home int, holders []roster.ID, length time.Duration) {
 			}
 			r := s.stamp(item, holder, 1)
 			if s.rules.Sampled(r) {
-				c.reported[holder], s.byTerm[rules.SumTerm(r)] = r, r
+				c.reported[holder] = r
+				s.standIns.noteAudited(r)
 				s.report(r)
 			}
 		})
@@ -272,11 +263,11 @@ func (s *slice) aimJunk(reportsPerSecond float64) {
 	s.atRate(s.Junk, func() { renew(s.random.IntN(len(items))) })
 	s.atRate(reportsPerSecond/float64(len(items)), func() {
 		liar, path := s.draw(1, isLiar)[0], s.random.IntN(s.rules.Layout.Paths())
-		m := wire.Message{Kind: wire.Reports, Period: s.rules.Period(s.epoch())}
+		var reports []evidence.Report
 		for _, item := range items {
-			m.Body = s.stamp(item, liar, s.rules.Rate()).Pack(m.Body)
+			reports = append(reports, s.stamp(item, liar, s.rules.Rate()))
 		}
-		s.standIns.carry(m.Along(path, liar, s.rules.Layout.At(s.target, path)), liar)
+		s.standIns.sendJunk(liar, path, reports)
 	})
 }
 

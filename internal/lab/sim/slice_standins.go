@@ -43,12 +43,14 @@ type standIns struct {
 	awaiting map[[32]byte]*sentReport
 	batched  map[[32]byte]bool
 	offered  map[evidence.Item]*wire.Message // proofs
+	keepers
 }
 
 type standInEnd struct {
 	*end
 	links     *route.Links // has just this one
 	announced int          // of the news
+	sessions
 }
 
 // standInBacklog is the most bytes that a stand-in keeps waiting on a link. A node keeps more, which the simulator could not hold.
@@ -58,7 +60,7 @@ func newStandIns(s *slice) *standIns {
 	r := &standIns{
 		slice: s, process: &process{world: s.world}, endOf: map[[2]roster.ID]*standInEnd{}, disk: store.New(new(scratchLog)),
 		seen: map[[32]byte]bool{}, listed: map[evidence.Item]int{}, awaiting: map[[32]byte]*sentReport{}, batched: map[[32]byte]bool{},
-		offered: map[evidence.Item]*wire.Message{}, panels: rules.NewPanels(s.rules),
+		offered: map[evidence.Item]*wire.Message{}, panels: rules.NewPanels(s.rules), keepers: newKeepers(),
 	}
 	r.busyUntil = slices.Collect(slices.Chunk(make([]time.Duration, s.Nodes*len(params.Classes)), len(params.Classes)))
 	r.updates = gossip.NewSet(gossip.Updates, wire.Update, 0, r.disk, func(wire.Period) bool { return true })
@@ -79,6 +81,7 @@ func (r *standIns) accept(p *process, to *node) {
 	p.toward[to.id].newest, r.endOf[pair], r.ends = near, e, append(r.ends, e)
 	e.links.Up(p.node.id)
 	e.post(wire.Message{Kind: wire.Summary, Body: []byte{byte(gossip.Updates), 0}}) // So that it is sent announcements.
+	r.beginStreams(e)
 }
 
 func (e *standInEnd) post(m wire.Message) {
@@ -107,6 +110,7 @@ func (r *standIns) tick() {
 		for ; e.announced < len(r.news) && !e.near.liar; e.announced++ {
 			e.post(r.news[e.announced])
 		}
+		r.tendStreams(e)
 		e.retransmit()
 		e.links.Flush(now, says, func(_ roster.ID, frame []byte) { e.send(frame) })
 	}
@@ -128,6 +132,8 @@ func (r *standIns) receive(e *standInEnd, frame []byte) {
 					e.post(reply)
 				}
 			}
+		case !m.Routed:
+			r.takeFromStream(e, m)
 		}
 	})
 }
@@ -138,11 +144,8 @@ func (r *standIns) isTrue(m wire.Message) bool {
 	case wire.Proof, wire.Recount:
 		proof, err := r.rules.ReadProof(m)
 		return err == nil && r.rules.VerifyProofs(proof)[0].Valid()
-	case wire.Reports, wire.Retries, wire.Copies:
-		reports, err := evidence.Unpack(m.Body)
-		return err == nil && r.rules.CheckCounted(m.Epoch, reports) == nil
 	}
-	return true
+	return r.hasNoForgery(m)
 }
 
 // way appends the peers on a path from one committee to another.
@@ -194,10 +197,7 @@ func (r *standIns) hop(from, to *node, lazy bool) time.Duration {
 // queue holds a stand-in to the work and the queue that a node has for a message's class, though in the order of coming.
 func (r *standIns) queue(id roster.ID, m wire.Message) (wait time.Duration, kept bool) {
 	const burst = 2 * time.Second
-	kind := m.Kind
-	if kind == wire.Receipt || kind == wire.Probe || kind == wire.Missing || kind == wire.Offer || kind == wire.Request {
-		kind = params.Carried
-	}
+	kind := carriedAs(m.Kind)
 	class := slices.IndexFunc(params.Classes, func(c params.Class) bool { return slices.Contains(c.Kinds, kind) })
 	if class < 0 {
 		return 0, false
@@ -223,41 +223,22 @@ func (r *standIns) arrive(m wire.Message) {
 		if proof := r.offered[evidence.ReadItem(wire.NewReader(m.Body))]; proof != nil {
 			r.carry(proof.Along(m.Path, m.To, m.Origin), m.To)
 		}
-	case wire.Missing:
-		for term := range rules.Terms(rules.ReadMissing(m.Body).Terms) {
-			if report, audited := r.byTerm[term]; audited && report.Holder == m.To {
-				copies := wire.Message{Kind: wire.Copies, Period: m.Period, Via: m.Via, Detoured: m.Detoured, Body: report.Pack(nil)}
-				r.carry(copies.Along(m.Path, m.To, m.Origin), m.To)
-			}
-		}
-	case wire.Reports, wire.Retries:
-		reports, _ := evidence.Unpack(m.Body)
-		for _, report := range reports {
-			if home := r.rules.Assign(report.Item).Home; home != r.committeeOf(m.To) { // A fallback passes it home, and gives no receipt.
-				copies := wire.Message{Kind: wire.Copies, Period: m.Period, Body: report.Pack(nil)}
-				r.carry(copies.Along(m.Path, m.To, r.rules.Layout.At(home, m.Path)), m.To)
-			} else if digest := report.Digest(); !r.batched[digest] && report.Holder == m.Origin {
-				r.batched[digest] = true
-				// A member batches it in its turn, and waits for signatures.
-				wait := r.between(0, params.Turn(sliceEpoch)) + 8*params.Tick
-				r.after(wait, func() { r.giveReceipt(m, report) })
-			}
-		}
+	default:
+		r.arriveToCount(m)
 	}
 }
 
-func (r *standIns) giveReceipt(came wire.Message, report evidence.Report) {
-	delete(r.batched, report.Digest())
-	batch, _ := rules.NewBatch([]evidence.Report{report})
-	home := r.committeeOf(came.To)
-	receipt := rules.Receipt{Epoch: came.Epoch, Committee: home, Inclusion: batch.Inclusions()[0]}
-	signers := r.rules.Layout.Members(home)[:r.rules.Layout.Majority(home)]
+// sendReceipt has a majority of a stand-in's committee sign for a batch of one holder's.
+func (r *standIns) sendReceipt(came wire.Message, batch *rules.Batch) {
+	committee := r.committeeOf(came.To)
+	receipt := rules.Receipt{Epoch: came.Epoch, Committee: committee, Inclusion: batch.Inclusions()[0]}
+	signers := r.rules.Layout.Members(committee)[:r.rules.Layout.Majority(committee)]
 	for _, id := range slices.Sorted(slices.Values(signers)) {
-		signature := r.signer.Sign(r.founded.Keys[id], rules.ReceiptDomain, rules.ReceiptBody(came.Period, home, batch.Root))
+		signature := r.signer.Sign(r.founded.Keys[id], rules.ReceiptDomain, rules.ReceiptBody(came.Period, committee, batch.Root))
 		receipt.Signatures = append(receipt.Signatures, rules.Signature{Member: id, Bytes: signature})
 	}
 	m := wire.Message{Kind: wire.Receipt, Period: came.Period, Body: receipt.Pack()}
-	r.carry(m.Along(came.Path, came.To, report.Holder), came.To)
+	r.carry(m.Along(came.Path, came.To, came.Origin), came.To)
 }
 
 // takeUpdate spreads an update of the jury that runs. Each other jury is taken to be as busy as that one, and soon makes one as long.
