@@ -203,3 +203,55 @@ These marked tests lay inside packages that go with the old plane. Each is now i
 | `window.TestAKeeperThatWasAwayDoesNotVouchForItsOldCommitteeAfterAReseed` (J103) | the same, among 72 | the same, among 42, of which a home and its twin are a third. Real holders send copies to a further fallback while a keeper is away, which hid the bug, so the scene loses those |
 | `window.TestAWipedHomeSignsNoLowCountWhileItsTwinIsDown` (J104) | the same | the members' signed counts in six epochs of tallies |
 | `prover.TestAFurtherCopyProvesAnItemThoughItsHoldersOldStampIsNeeded` (Y41) | that a prover makes a proof | that a lookup says `popular` again |
+
+### Scenes that run under both planes
+
+Of the 159 scenes that built, read or picked storage messages, all but the 29 below now run under both planes. Their workloads, seeds and limits are as they were, but where this table says otherwise.
+Nobody has yet given this section a second reading.
+
+| group | under `streams` |
+|---|---|
+| a liar gives reports to members: `crowding`, `smuggling`, `loud`, `late_ticks`, `pace`, `catchup` and others | It forges pages in its own session, through `lab/splice`, as fast as it gets credit. A scene fails if no peer takes any |
+| reports, shares or batches are lost | A lost page also holds up the rest of its link, so these are harsher |
+| liars sign and drop, miscount, or withhold | The same. A false count names true holders if there are enough, or the asker would ignore it. Nothing is left of `hush`, since no holder probes |
+| rules about what streams do without, marked `oldPlaneOnly`: filing ahead, copying back, detours of probes, a second receipt | The rule may meet no message. The scene's checks are the same |
+| `TestAReportOutlivesItsHolderThoughTheTwinSignedUnasked`, `…NeverHeardItAsk`, `TestAHolderThatIsCrowdedOutOfBothKeepersIsCounted`, `TestAnItemIsListedThoughMostOfItsHoldersAreCrowdedOut`, `TestPeersThatMissedAListingDoNotRepeatItOrWaitForIt`, `TestPeersThatLackARosterBanNobodyForItsNewcomersClaims` | The check of the set-up is dropped, since it names a state that streams never reach: a receipt that nobody asked for, a refusal for room, a debt, or a copy under the old version. So these attack less there |
+| `TestForgeriesCloseNoHonestPath` | **Easier:** the member has 2 s more, since it stores what it is asked only in its next seal |
+| `TestAMemberWithAFailedDiskNeitherSignsNorVouches` | **Easier:** it may send Levels, which vouch only for what it has signed. It still may sign no low count |
+| `TestRenewalsWaitForReceipts` | A member may store each report once, and not a quarter of them: delivery no longer waits for receipts |
+| `TestFetchedJunkCannotFillATick`, `TestOtherCommitteesReportsAreNotStored` | The junk must have been sent, and need not earn a ban |
+| `TestARestartedCommitteeGivesAReceiptFromItsLog` | No report may be sent again. Names may |
+| `TestASavedReportOutlivesACrashJustAfter`, `TestLiarsWhoHoldUpAFetchGetNoLowCount` | For the set-up, a client waits for the receipt in the first, and the member hears no seal in the second |
+| `TestATallyHasAReportWhoseHonestKeepersAreDown` (P16), in both planes | Its set-up may take 20 s for the receipt, and not 2 |
+| `TestOneLiarCannotHideAFailedHome`, in both planes | The liar also loses the item's shares and batches |
+
+### Scenes that go with the old plane
+
+They are in files tagged `!streams`, and run there unchanged. A successor in `delivery_test.go` runs under both planes; the others run only under `streams`.
+
+| it goes | the promise that its mechanism served | what keeps that |
+|---|---|---|
+| `TestAHolderInALargeNetworkFollowsItsFailedHomes`, `TestACongestedHolderFollowsItsFailedKeepersWithinAnEpoch` | early reports meet later ones, though their keepers fail | `TestAnEarlyHolderFollowsTheLaterOnesOverTwoHops`. It has 112 whole peers, where those had one reporter among 400,000, or 1,000 |
+| `TestAHolderWithSlowLinksRetriesAboutAsSoonAsOthers` | slow links do not put off a receipt | `TestAHolderWithSlowLinksIsSavedAboutAsSoonAsOthers`, with the same factor |
+| `TestFlappingLinksStopNoRetriesAtThePlannedMail`, `TestABusyRelayStillRetries` | a lost first try is made up for | `TestABusyRelayMakesUpForALostFirstTry` at the same rates, among 24, and `TestFlappingLinksStopNoRetries` |
+| `TestLatenessDoesNotRaiseWhatAHolderSends` | trouble does not add load | `TestAHolderThatGetsNoReceiptSendsLittleMore`, with the same factor for bytes, and none for messages. On whole peers the old plane sends 2.2 times as much, and would fail it |
+| `TestRoundsReachAllOfARelaysReportsThoughLiarsSayThatEverySumDiffers`, `TestLiarsWhoSayThatEverySumDiffersPutOffNoProbeAfterAReceipt`, `TestAForgedMissingDoesNotUseUpADirectProbe` | what liars sign for reaches honest members | `TestAllMailUnderLiarsReceiptsReachesTheHonestMembers`, at the same rates |
+| `TestLiarsProbesKeepNoHonestProbeFromItsAnswer` | liars' requests crowd out no honest one | `TestLiarsRequestsKeepNoHonestOneFromItsReceipt` |
+| `TestLiarsWhoSayThatEverySumDiffersCostLittleAndHideNothing` | asking for repeats costs little | `TestLiarsWhoSayThatTheyLackEverythingCostLittleAndHideNothing`. It counts all that liars are sent, so its limit has their third of the tries too |
+| `TestLiarsAnswerTheRoundsFalsely` | the lab's liars do attack the rounds | Nothing: there are no rounds |
+| `TestAStrandedHolderFindsANewDetour` | a holder with liars on all its paths to the home is counted | `TestAStrandedHolderIsCounted`, by the twin. **With the twin out of reach too, nothing does:** streams have no detours |
+| `TestOneLiarsBacklogCannotKeepAMemberFromSigning`, `TestALiarCannotHaveAHolderFloodItsCommittee`, `TestASmuggledForgeryDoesNotPassForItsVictimsReport`, `TestAReportHasLeftForItsTwinBeforeItIsCalledSaved`, `TestARestartCostsSecondsThoughLiarsHaveStuffedTheWindow` | as named | Scenes of the same names. The third and fourth now judge tallies, and not copies on their way |
+| `TestARepeatIsNeverBatched` | repeats cost little | `TestARepeatIsStoredOnce`. It allows a receipt every 2 s |
+| `TestAReportIsSavedThoughEachMemberHasItInABatchThatNoOtherHas` | a liar who is first with a report cannot keep it from being saved | `TestAReportIsSavedThoughALiarGaveItToEachMemberAsSlow` |
+| `TestForgeriesAreNotPassedOnAmongMates` | forgeries fill no disk, and count for nothing | `TestFewForgeriesArePassedOnAmongMates`. **Easier:** by design some are passed on, up to 128 for each of a liar's links |
+| `TestHoldersDoNotRefillAMemberWhoseMatesAreDoingSo` | a refill is sent once | `TestAWipedMemberIsSentEachReportAboutOnce` |
+| `TestNothingIsHandedOverForAHolderThatSeesToItsReports` | a version moves no more than it must | `TestAVersionSendsNoReportToAPeerThatHasIt` |
+| `TestReportsThatSlideForNothingAreNotBatched` | a third committee does not keep everything | `TestNoReportTakesADetourWhileItsHomeIsUp` |
+| `TestOnlyATrueRenewalCompletesACount` | a false old report completes no count | `TestOnlyATrueOldReportCompletesACount`, less the two cases of a renewal's own marks |
+| `TestLiarsPayForTheOldCampaignsThatTheyRenew` | liars cannot list old mail for nothing | `TestLiarsCannotListOldMailAtItsHoldersExpense` |
+| `TestSummariesFreezeNoMember` | one frame freezes no tick | `TestRequestsForOldShelvesFreezeNoMember` |
+| `TestAMemberNeverTakesMoreMemoryThanItReckons`, `TestLiarsCannotFillAMembersMemory` | memory is bounded | `TestLiarsCannotFillAMembersMemory`, with 300 MiB in place of 1,280 |
+| the marked unit tests of S5, U15 and Y81, in `member` and `window` | a full store loses no honest mail | `TestAnItemIsListedThoughAllItsHoldersAreCrowdedOutAndDisksAreFull`, `TestALargeRelaysReportsAreSavedThoughDisksAreFull` and `TestSavedMailOutlastsAVersionThoughDisksAreFull`, with a budget of 16 MiB. The old plane has no budget to set, and is full only at 2.4 million reports a peer, so its tests were not lifted |
+
+`sim.TestAllThatIsConfirmedInALastingOverloadIsListed` is new, and runs only under `streams`. The old plane lost nothing in it, but at five times its load, with a window, it accepted 4,899 copies where the test needs 7,000.
+At five and twenty times, only 4% to 15% of the campaigns were confirmed by all five holders together, and only those are judged.

@@ -8,7 +8,6 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // There is no window. As they wake, members have yet to miss a neighbour, or to find that they have arrears.
@@ -64,5 +63,5 @@ func TestOldReportsListNoItemAgainAfterAGeneralRestart(t *testing.T) {
 }
 
 func (w *world) loseReportsOf(holder roster.ID) *scene.Rule {
-	return w.Drop(scene.From(holder), scene.If(func(_, _ roster.ID, m wire.Message) bool { return m.Kind <= wire.Recount && m.Kind >= wire.Reports }))
+	return w.Drop(scene.From(holder), scene.Reports|scene.Shares|scene.Batches|scene.Signatures|scene.Receipts|scene.Proofs)
 }

@@ -46,11 +46,17 @@ type taps struct{}
 
 func (taps) tapHeard(_, _ roster.ID, _ *wire.Message) bool  { return true }
 func (taps) tapSaid(_, _ roster.ID, _ wire.Message) bool    { return true }
+func (taps) unheard() bool                                  { return false }
 func (taps) flushTaps(func(_, _ roster.ID, _ []byte) error) {}
 
 // boundFor picks the reports that are on their way to some committees' members.
 func (w *world) boundFor(members ...roster.ID) scene.If {
 	return both(scene.Reports, scene.For(members...))
+}
+
+// announce has a liar tell a mate of reports that it never serves.
+func (w *world) announce(liar, mate roster.ID, ids ...gossip.ID) {
+	w.say(liar, w.announcement(gossip.Batches, ids...), mate)
 }
 
 // offer has a liar tell a mate of reports that do not exist, and of some true ones. It returns what serves those.
@@ -59,7 +65,7 @@ func (w *world) offer(liar, mate roster.ID, phantoms int, reports ...evidence.Re
 	if len(reports) > 0 {
 		ids = append(ids, batchName(reports))
 	}
-	w.say(liar, w.announcement(gossip.Batches, ids...), mate)
+	w.announce(liar, mate, ids...)
 	return func() { w.say(liar, w.packed(scene.Batches, reports...), mate) }
 }
 
@@ -77,7 +83,7 @@ func (w *world) offerBatches(liar, mate roster.ID, batches ...[]evidence.Report)
 			}
 		}
 	})
-	w.say(liar, w.announcement(gossip.Batches, ids...), mate)
+	w.announce(liar, mate, ids...)
 }
 
 // carrying returns the message that serves one purpose with some reports.

@@ -137,9 +137,7 @@ func TestAFormerIdsStampCountsThoughItsRenewalIsLost(t *testing.T) {
 			w.restart(restarts...)
 			w.run(50 * epoch)
 			w.kill(relay)
-			w.Drop(scene.If(func(_, _ roster.ID, m wire.Message) bool {
-				return m.Kind == wire.Copies || m.Kind == wire.Share || m.Kind == wire.Batch
-			}))
+			w.Drop(scene.Copies | scene.Shares | scene.Batches)
 			back := w.add(w.Key(relay), slices.Clone(w.peers[asker].rosters)...)
 			w.Tap(func(from, _ roster.ID, m wire.Message) bool { // Its own member has the renewal.
 				return from != back || m.Kind != wire.Proof && m.Kind != wire.Offer

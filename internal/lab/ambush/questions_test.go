@@ -178,7 +178,7 @@ func TestQuestionsOfAnItemThatGrowsStopNoCount(t *testing.T) {
 		for _, member := range honest {
 			place, _ := w.Layout.Place(member)
 			for _, liar := range liars {
-				w.say(liar, gossip.Names(wire.Announce, gossip.Batches, w.Period(1), []gossip.ID{{byte(liar), byte(turn)}}), member)
+				w.announce(liar, member, gossip.ID{byte(liar), byte(turn)})
 				for range 20 {
 					asked++
 					q := wire.Message{Kind: wire.Question, Period: w.Period(1), Body: question{Nonce: uint64(asked), Item: junk}.Pack()}

@@ -14,7 +14,6 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 func (w *world) newClaims(count int) []evidence.Item {
@@ -103,9 +102,7 @@ func TestTheDeadlineOfACountRunsWhileItsReportsAreOnTheirWay(t *testing.T) {
 	a.deliver(item, up[:4]...)
 	a.run(20 * time.Second)
 	a.Tap(a.voteForAllBut(item))
-	a.Delay(way, scene.If(func(_, _ roster.ID, m wire.Message) bool {
-		return m.Kind.In(wire.Reports, wire.Retries, wire.Copies, wire.Share, wire.Batch)
-	}))
+	a.Delay(way, scene.Reports|scene.Shares|scene.Batches|scene.Cursors|scene.Levels)
 	a.deliver(item, up...)
 	if a.run(2*a.Genesis.Epoch - 250*time.Millisecond); a.countStale(up...) < len(up) {
 		t.Errorf("a tick before the deadline the count is %d, and the peers say %v", a.count(item), a.verdicts(item, up...))
@@ -119,7 +116,7 @@ func TestFullMachinesKeepReportsForThoseThatComeVeryLate(t *testing.T) {
 		p.tickEvery = 250 * time.Millisecond
 	}
 	item := w.item(evidence.Stamp)
-	lost := w.Drop(scene.From(0), scene.If(func(_, _ roster.ID, m wire.Message) bool { return m.Kind <= wire.Recount && m.Kind >= wire.Reports }))
+	lost := w.loseReportsOf(0)
 	deaf := w.Drop(scene.To(0), scene.Naming(item))
 	w.deliver(item, 0, 1, 2, 3)
 	if w.within(8*w.Genesis.Epoch, func() bool { return w.flagged(item, 6) }) {
@@ -134,7 +131,7 @@ func TestFullMachinesKeepReportsForThoseThatComeVeryLate(t *testing.T) {
 func TestAReportThatIsEightEpochsLateMeetsThoseThatWereInTime(t *testing.T) { cutLastHolderOff(t, 8) }
 
 func TestAReportThatIsThirtyEpochsLateMeetsThoseThatWereInTime(t *testing.T) {
-	if !knownbug.Open(t, "U3", `for the listing`) {
+	if !knownbug.OpenInOldPlane(t, "U3", `for the listing`) {
 		cutLastHolderOff(t, 30)
 	}
 }

@@ -377,8 +377,7 @@ func TestBatchesThatDoNotExistStopNoCount(t *testing.T) {
 	w.acts = func() {
 		for _, member := range honest {
 			for _, liar := range liars {
-				name := gossip.ID{byte(liar), byte(w.elapsed / peer.TickEvery)}
-				w.say(liar, gossip.Names(wire.Announce, gossip.Batches, w.Period(1), []gossip.ID{name}), member)
+				w.announce(liar, member, gossip.ID{byte(liar), byte(w.elapsed / peer.TickEvery)})
 			}
 		}
 	}

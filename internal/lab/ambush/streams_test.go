@@ -8,6 +8,7 @@ import (
 
 	"github.com/samber/lo"
 
+	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/plane"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/lab/splice"
@@ -52,6 +53,7 @@ var (
 type taps struct {
 	splices map[[2]roster.ID]*splice.Splice
 	spoken  [][2]roster.ID     // those that the test has spoken through
+	pages   int                // how many forged ones those have been sent
 	forged  map[roster.ID]bool // the followers that have been sent anything through those
 }
 
@@ -92,7 +94,10 @@ func (t *taps) tapSaid(from, to roster.ID, m wire.Message) bool {
 
 func (t *taps) flushTaps(send func(from, to roster.ID, frame []byte) error) {
 	for _, link := range t.spoken {
-		for _, m := range t.splices[link].Flush() {
+		waiting := t.splices[link].Waiting()
+		out := t.splices[link].Flush()
+		t.pages += waiting - t.splices[link].Waiting()
+		for _, m := range out {
 			t.forged[link[1]] = true
 			_ = send(link[0], link[1], m.AppendTo(nil)) // A liar has nobody to complain to.
 		}
@@ -167,13 +172,15 @@ func (w *world) seal(batches ...[]evidence.Report) wire.Message {
 	return w.message(wire.Seal, plane.Names{Names: namesOf(slices.Concat(batches...))}.Pack())
 }
 
+// announce has a liar tell a mate of reports that it never serves.
+func (w *world) announce(liar, mate roster.ID, ids ...gossip.ID) {
+	rows := lo.Map(ids, func(id gossip.ID, _ int) plane.Row { return plane.Row{Marks: plane.Shared, Name: plane.Name(id[:])} })
+	w.tamper(liar, mate).Forge(w.Period(epoch), plane.KeptLane, rows...)
+}
+
 // offer has a liar tell a mate of reports that do not exist, and of some true ones. It returns what serves those.
 func (w *world) offer(liar, mate roster.ID, phantoms int, reports ...evidence.Report) (serve func()) {
-	rows := lo.Times(phantoms, func(int) plane.Row {
-		id := w.phantom()
-		return plane.Row{Marks: plane.Shared, Name: plane.Name(id[:])}
-	})
-	w.tamper(liar, mate).Forge(w.Period(epoch), plane.KeptLane, rows...)
+	w.announce(liar, mate, lo.Times(phantoms, func(int) gossip.ID { return w.phantom() })...)
 	w.offerBatches(liar, mate, reports)
 	return func() {}
 }
@@ -250,4 +257,9 @@ func (w *world) onPaths(picks func(holder roster.ID, path int) bool) scene.If {
 		_, seat := w.place(to)
 		return scene.Copies.Has(m) && slices.ContainsFunc(rowsIn(m), func(r plane.Row) bool { return r.Marks&plane.Own != 0 }) && picks(from, seat)
 	}
+}
+
+// unheard says whether the test has forged pages, and no follower has taken any.
+func (t *taps) unheard() bool {
+	return t.pages == 0 && slices.ContainsFunc(t.spoken, func(link [2]roster.ID) bool { return t.splices[link].Waiting() > 0 })
 }

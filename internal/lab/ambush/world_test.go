@@ -103,6 +103,9 @@ func newWorld(t *testing.T, s setting, network *rulestest.Network) *world {
 		w.peers = append(w.peers, newNode(id, w.Key(id), w.Roster))
 	}
 	t.Cleanup(func() {
+		if w.unheard() && !t.Failed() {
+			t.Error("the scene was not played: no peer follows the streams in which its liars speak")
+		}
 		if idle := w.Idle(); len(idle) > 0 && !t.Failed() {
 			t.Errorf("the scene was not played: no message met the rules made at %v", idle)
 		}
