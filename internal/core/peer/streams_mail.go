@@ -67,7 +67,7 @@ func (p *Peer) keep(r evidence.Report) bool {
 
 // stuffed says whether the peer keeps as much mail as it may.
 func (p *Peer) stuffed() bool {
-	return len(p.undated.has) >= params.MaxUndated || p.shelves.Bytes() >= p.plane.Budget
+	return len(p.undated.has) >= params.MaxUndated || p.plane.Full()
 }
 
 // Hasten has an item's reports ask for their receipts at once.

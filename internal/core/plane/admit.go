@@ -3,8 +3,6 @@ package plane
 // This file decides what becomes of a row that a link has brought, and what a flood or a forgery costs that link.
 
 import (
-	"slices"
-
 	"tallyfold.org/tallyfold/internal/core/params"
 )
 
@@ -29,7 +27,7 @@ func (p *Plane) believe(l *link, marks Marks, at places) Marks {
 		return p.settle(marks&^Own, at)
 	}
 	return p.settle(marks&at.where(func(committee int) bool {
-		return committee == p.committee || l.onPath() && p.seat.Rules.Layout.Toward(l.committee, committee) == p.committee
+		return committee == p.committee || l.onPath() && p.nearer(p.committee, l.committee, committee)
 	}), at)
 }
 
@@ -86,22 +84,4 @@ func (p *Plane) takeNew(l *link, lane Lane, t *table, r Row) bool {
 func (p *Plane) shun(l *link) {
 	l.suspicion.raise()
 	l.follower, l.greetAt = nil, p.now.Mono+params.Ban
-}
-
-// repay gives links back the credit that floods have taken, in equal shares of the budget.
-func (p *Plane) repay() {
-	const step = 4
-	for paid := true; paid; {
-		paid = false
-		for l := range p.inTurn {
-			lane := slices.IndexFunc(l.owed[:], func(owed int) bool { return owed > 0 })
-			if lane < 0 || p.slowBudget.Tokens(p.now.Mono) <= 0 {
-				continue
-			}
-			some := min(step, l.owed[lane])
-			l.owed[lane] -= some
-			p.slowBudget.Spend(p.now.Mono, float64(some))
-			paid = true
-		}
-	}
 }

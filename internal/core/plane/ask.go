@@ -121,7 +121,7 @@ func (p *Plane) sendAsks() {
 			room--
 		}
 		room--
-		wait := p.seat.Retry(p.now, 1)
+		wait := p.seat.Retry(p.now, max(1, a.tries-1))
 		if a.urgent {
 			wait = min(wait, (urgentWait+p.now.RoundTrip)<<a.tries)
 		}
@@ -154,12 +154,8 @@ func (p *Plane) choose(a *ask, assigned rules.Assignment) int {
 		p.failures[failed] = failures{p.failures[failed].times + 1, p.now.Mono}
 		a.choice++
 	}
-	skipped := func(choice int) bool {
-		f := p.failures[assigned.Committee(choice%choices)]
-		return f.times >= skipAfter && p.now.Mono < f.last+skipLife
-	}
 	for range choices {
-		if a.tries != 1 && skipped(a.choice) {
+		if a.tries != 1 && p.failing(assigned.Committee(a.choice%choices)) {
 			a.choice++
 		}
 	}
@@ -170,21 +166,34 @@ func (p *Plane) choose(a *ask, assigned rules.Assignment) int {
 // ways returns the headers of an Ask's next try. It leaves out paths whose first peer is silent.
 func (p *Plane) ways(a *ask, item evidence.Item) (ways []wire.Message) {
 	layout, committee := p.seat.Rules.Layout, p.choose(a, p.seat.Rules.Assign(item))
-	first, wanted := p.Random.IntN(layout.Paths()), askPaths
-	if a.tries == 0 {
-		first, wanted = p.seat.Router.Place.Seat, 1
-		if good, found := p.goodPaths[committee]; found {
-			first = good
-		}
+	first, found := p.goodPaths[committee]
+	if !found {
+		first = p.seat.Router.Place.Seat
 	}
-	for i := 0; i < layout.Paths() && len(ways) < wanted; i++ {
-		path := (first + i) % layout.Paths()
-		m := wire.Message{Kind: Ask, Period: p.seat.Rules.Period(a.table.epoch)}.Along(path, p.seat.Self, layout.At(committee, path))
-		if p.heard(p.seat.Router.Next(m, p.heard)) {
-			ways = append(ways, m)
+	paths, wanted := []int{first}, 1
+	if a.tries > 0 || p.failing(committee) || !p.isOpen(first, committee) {
+		paths = p.Random.Perm(layout.Paths())
+	}
+	if a.tries > 0 && !p.failing(committee) && !p.now.Pressed {
+		wanted = askPaths
+	}
+	for _, path := range paths {
+		if len(ways) < wanted && p.isOpen(path, committee) {
+			ways = append(ways, wire.Message{Kind: Ask, Period: p.seat.Rules.Period(a.table.epoch)}.Along(path, p.seat.Self, layout.At(committee, path)))
 		}
 	}
 	return ways
+}
+
+func (p *Plane) isOpen(path, committee int) bool {
+	m := wire.Message{Kind: Ask}.Along(path, p.seat.Self, p.seat.Rules.Layout.At(committee, path))
+	return p.heard(p.seat.Router.Next(m, p.heard))
+}
+
+// failing says that a committee has lately given no receipts.
+func (p *Plane) failing(committee int) bool {
+	f := p.failures[committee]
+	return f.times >= skipAfter && p.now.Mono < f.last+skipLife
 }
 
 // A parcel is the reports that take one way in a tick.

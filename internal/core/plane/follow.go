@@ -31,12 +31,12 @@ type follower struct {
 
 // A page waits until its follower has all of its rows. It keeps only those that are missing.
 type page struct {
-	epoch  uint64
-	to     Cursor
-	size   int
-	rows   []Row
-	read   bool
-	lookAt time.Duration
+	epoch uint64
+	to    Cursor
+	size  int
+	rows  []Row
+	read  bool
+	came  time.Duration
 }
 
 type awaitedLevel struct {
@@ -87,7 +87,7 @@ func (p *Plane) takePage(l *link, epoch uint64, body PageBody) {
 		return
 	}
 	f.got[body.Lane] += body.size()
-	f.pages[body.Lane] = append(f.pages[body.Lane], &page{epoch: epoch, to: body.To, size: body.size(), rows: body.Rows, lookAt: p.now.Mono})
+	f.pages[body.Lane] = append(f.pages[body.Lane], &page{epoch: epoch, to: body.To, size: body.size(), rows: body.Rows, came: p.now.Mono})
 }
 
 func (p *Plane) takeLevel(l *link, body LevelBody) {
@@ -129,14 +129,14 @@ func (f *follower) reached(got [Lanes]int) bool {
 func (p *Plane) followLane(l *link, lane Lane) {
 	f, last := l.follower, p.epochAfter(3*clock.Skew)
 	for _, pg := range f.pages[lane] {
-		if pg.epoch > last && p.now.Mono > pg.lookAt+params.Distrust { // One of the two clocks is wrong. The page is served again in its time.
+		if pg.epoch > last && p.now.Mono > pg.came+params.Distrust { // One of the two clocks is wrong. The page is served again in its time.
 			l.follower = nil
 			return
 		}
-		if pg.epoch > last || pg.read && (len(pg.rows) == 0 || p.now.Mono < pg.lookAt) {
+		if pg.epoch > last || pg.read && (len(pg.rows) == 0 || p.awaitsPath(lane, pg)) {
 			continue
 		}
-		if p.work <= 0 || !p.hasRoom(lane) || !p.lookAt(l, lane, pg) {
+		if p.work <= 0 || !p.hasRoomFor(l, lane) || !p.lookAt(l, lane, pg) {
 			break
 		}
 	}
@@ -146,6 +146,15 @@ func (p *Plane) followLane(l *link, lane Lane) {
 		f.done[lane] += pg.size
 		p.moveCursor(l, lane, pg)
 	}
+}
+
+// awaitsPath says whether the reports that a page names are probably about to come by this peer's own path.
+func (p *Plane) awaitsPath(lane Lane, pg *page) bool {
+	wait := wantAfter
+	if p.held.Len() > 0 {
+		wait = hurriedWant
+	}
+	return lane == KeptLane && p.recent(pg.epoch) && p.now.Mono < pg.came+wait
 }
 
 // lookAt logs what it can of a page, and wants the rest. It returns false if it must wait for the shelf.
@@ -167,10 +176,7 @@ func (p *Plane) lookAt(l *link, lane Lane, pg *page) bool {
 			missing = append(missing, Row{Marks: r.Marks, Name: r.Name})
 		}
 	}
-	pg.lookAt = p.now.Mono + params.Tick
-	if !pg.read && lane == KeptLane && p.recent(t.epoch) {
-		pg.lookAt = p.now.Mono + wantAfter
-	} else {
+	if !p.awaitsPath(lane, pg) {
 		p.want(l, lane, t, missing)
 	}
 	pg.read, pg.rows = true, missing

@@ -23,8 +23,9 @@ type holder struct {
 	goodPaths map[int]int
 	failures  map[int]failures // by committee, since its last receipt
 
-	taken, saved uint64
-	unsynced     flow.FIFO[savedAt]
+	// Of the reports that have been taken, some are signed for, and some of those receipts are safe on the disk.
+	taken, signed, saved uint64
+	unsynced             flow.FIFO[savedAt]
 	// takenBy has what taken was at each recent beat.
 	takenBy []takenBy
 }
@@ -38,7 +39,7 @@ type takenBy struct {
 func (p *Plane) Observe(now role.Moment, r evidence.Report, send bool) bool {
 	p.now = now
 	t, name := p.table(p.seat.Rules.EpochOf(r)), NameOf(r)
-	if t == nil || p.Shelves.Bytes() >= p.Budget {
+	if t == nil || p.takes(spent) {
 		return false
 	}
 	at, marks := placesUnder(p.seat.Rules, r.Item), Own|p.lateness(t)
@@ -135,6 +136,13 @@ func (p *Plane) Late(wait time.Duration) (late, taken int) {
 		}
 	}
 	return max(0, late-taken), taken
+}
+
+func (p *Plane) unsaved() (reports int) {
+	for _, t := range p.owing {
+		reports += t.unsaved
+	}
+	return reports + int(p.signed-p.saved)
 }
 
 func (p *Plane) noteTaken() {

@@ -3,9 +3,6 @@ package plane
 // This file has the one way in which a report comes onto a shelf, and what makes it slow.
 
 import (
-	"math/bits"
-	"slices"
-
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/core/shelf"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -29,7 +26,23 @@ func (p *Plane) add(t *table, name Name, r evidence.Report, marks Marks) bool {
 		p.readEntry(t, at, name, e)
 		p.sum(t)
 	}
+	if marks.has(keeper) && !marks.has(Shared|Slow) && ofItem > 1 {
+		p.shareItem(r.Item)
+	}
 	return true
+}
+
+// shareItem has a spare tell its mates of an item that has come more than once. Its holders' reports may have taken different paths.
+func (p *Plane) shareItem(item evidence.Item) {
+	places := p.Shelves.Find(item, nil)
+	for _, place := range places[max(0, len(places)-2):] {
+		t := p.table(place.Epoch)
+		if report, intact := p.read(place.Epoch, place.At); intact && p.open(t) {
+			if r := t.find(NameOf(report)); r != nil && r.marks.has(keeper) {
+				p.mark(t, r, Shared|Slow)
+			}
+		}
+	}
 }
 
 // mark gives a report that an open table has some more marks, unless it has those. It returns false if the disk takes no more.
@@ -37,6 +50,9 @@ func (p *Plane) mark(t *table, r *row, marks Marks) bool {
 	marks = p.settle(marks, r.places)
 	if r.marks.covers(marks) || !r.marks.has(toAny) {
 		return true
+	}
+	if t == p.releasing && isForeign(r) {
+		p.abandonRelease()
 	}
 	marks = p.settle(r.marks.join(marks)|p.lateness(t), r.places)
 	if marks.has(indexed) && !r.marks.has(indexed) {
@@ -93,62 +109,4 @@ func (p *Plane) lateness(t *table) Marks {
 		return 0
 	}
 	return Late
-}
-
-// detour is rule 3. Holders of one item find the same members silent, so their reports meet in the next committee.
-func (p *Plane) detour() {
-	if !p.now.Connected || p.seat.Rules.Layout.Committees() == 1 {
-		return
-	}
-	var silent []int
-	for _, l := range p.streams {
-		if !l.mate && !p.Links.Heard(p.now.Mono, l.id) {
-			silent = append(silent, l.committee)
-		}
-	}
-	anew := slices.ContainsFunc(silent, func(committee int) bool { return !slices.Contains(p.silent, committee) })
-	p.silent = silent
-	blocked := func(committee int) bool {
-		return committee != p.committee && slices.Contains(silent, p.seat.Rules.Layout.Toward(p.committee, committee))
-	}
-	for _, t := range slices.Clone(p.loaded) {
-		if anew {
-			t.detoured = 0
-		}
-		for ; len(silent) > 0 && p.recent(t.epoch) && t.detoured < len(t.rows) && p.work > 0; t.detoured++ {
-			p.work -= 8 * skipWork
-			r := &t.rows[t.detoured]
-			bound := r.marks & toAny
-			if bound != 0 && !r.marks.has(Slow) && bound&^r.places.where(blocked) == 0 {
-				p.mark(t, t.find(r.name), Marks(1)<<bits.Len(uint(bound)))
-			}
-		}
-	}
-}
-
-// hasRoom says whether the disk takes more of a lane.
-func (p *Plane) hasRoom(lane Lane) bool {
-	budget := p.Budget
-	if lane == SlowLane {
-		budget = budget / 4 * 3
-	}
-	return p.Shelves.Bytes() < budget && !p.Disk.Behind()
-}
-
-// Expire drops the shelves that are over, given an epoch that has surely begun.
-func (p *Plane) Expire(surely uint64) {
-	reach := p.seat.Rules.Reach()
-	first := rules.Before(surely, reach+rules.MaxLate)
-	if p.Shelves.Bytes() >= p.Budget/4*3 && len(p.tables) > 0 && p.tables[0].unsaved == 0 {
-		first = max(first, min(p.tables[0].epoch+1, rules.Before(surely, reach+rules.Retain+1)))
-	}
-	if first <= p.oldest {
-		return
-	}
-	p.oldest = first
-	p.Shelves.Drop(first)
-	gone := func(t *table) bool { return t.epoch < first }
-	for _, tables := range []*[]*table{&p.tables, &p.loaded, &p.loading, &p.owing} {
-		*tables = slices.DeleteFunc(*tables, gone)
-	}
 }

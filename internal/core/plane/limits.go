@@ -45,6 +45,8 @@ const (
 	hurriedWant = 2 * params.Tick
 	// helloGap is the least time between a link's sessions. Each costs its server a look at every shelf.
 	helloGap = 500 * time.Millisecond
+	// rowsAgain is how many rows a second a link can have served again, by beginning session after session.
+	rowsAgain = 200
 	// summaryGap is how often cursors are logged. A crash has the names since then served again.
 	summaryGap = 5 * time.Second
 
@@ -115,6 +117,9 @@ const (
 	// maxVisits is how many go on at once. One ends when nothing has come for visitPatience.
 	maxVisits     = 8
 	visitPatience = 6 * time.Second
+
+	// releaseEpochs is for how long a version has been in force before a peer drops what it had for earlier ones.
+	releaseEpochs = 12
 
 	// levelPatience is for how long an answer waits for the Levels that its count needs.
 	levelPatience = params.QuestionLife / 2

@@ -28,11 +28,11 @@ type link struct {
 	seals    []*awaitedSeal
 
 	// The rest outlasts a session, so that a liar gains nothing by beginning another.
-	owed              [Lanes]int // credit that the flood budget has yet to give back
-	suspicion         suspicion
-	ration            flow.Bucket // of slow reports in its seals
-	greetAt, listenAt time.Duration
-	slowUntil         time.Duration // it has not answered a Want
+	owed      [Lanes]int // credit that the flood budget has yet to give back
+	suspicion suspicion
+	ration    flow.Bucket // of slow reports in its seals
+	greetAt   time.Duration
+	slowUntil time.Duration // it has not answered a Want
 }
 
 func (l *link) onPath() bool { return l.index != nowhere && !l.mate }
@@ -89,7 +89,7 @@ func (p *Plane) LinkUp(id roster.ID) {
 	if l == nil {
 		l = p.newLink(id)
 	}
-	l.up, l.greetAt, l.listenAt = true, 0, 0
+	l.up, l.greetAt = true, 0
 	p.active = append(p.active, l)
 }
 

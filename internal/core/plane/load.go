@@ -72,7 +72,12 @@ func (p *Plane) load(t *table, goOn func() bool) bool {
 func (p *Plane) finishLoading(t *table) {
 	t.ready, t.loadedAt = true, p.now.Mono
 	p.loaded = append(p.loaded, t)
-	t.unsaved = 0
+	t.unsaved, t.foreign = 0, 0
+	for _, i := range t.latest {
+		if isForeign(&t.rows[i]) {
+			t.foreign++
+		}
+	}
 	for _, i := range t.own {
 		if _, saved := t.receipts[t.rows[i].name]; !saved {
 			t.unsaved++

@@ -25,8 +25,9 @@ const (
 	ToHome
 	ToTwin
 
-	Slow Marks = 1 << (iota + 4) // it is beyond its holder's allowance
-	Late                         // its shelf was no longer recent when it came
+	Slow   Marks = 1 << (iota + 4) // it is beyond its holder's allowance
+	Late                           // its shelf was no longer recent when it came
+	Around                         // the next peer on its way was silent, so it takes every way that is as short
 
 	// These are worked out when a row is read.
 	indexed // it is in the store's index
@@ -36,7 +37,7 @@ const (
 	ToKeepers = ToHome | ToTwin
 	toAny     = ToHome<<Choices - ToHome
 	onWire    = Own | Shared | toAny
-	logged    = onWire | Slow | Late
+	logged    = onWire | Slow | Late | Around
 )
 
 func toChoice(choice int) Marks { return ToHome << choice }

@@ -49,7 +49,7 @@ func (p *Plane) recallStatement() {
 	case p.Start == Rebooted && len(p.statement.Eras) > 0:
 		p.statement.Rebooted, p.era().Doubt = Never, Never
 	}
-	p.damaged = p.Shelves.Damaged()
+	p.damaged, p.spoilt = p.Shelves.Damaged(), len(p.Shelves.Spoilt())
 }
 
 func (p *Plane) saveStatement() { p.Shelves.SetState(appendFlag(p.statement.Pack(), p.copied)) }
@@ -83,10 +83,10 @@ func (p *Plane) beginEra() {
 
 // checkDisk takes damage that has just been found for a loss.
 func (p *Plane) checkDisk() {
-	if p.damaged || !p.Shelves.Damaged() {
+	if !p.Shelves.Damaged() || p.damaged && len(p.Shelves.Spoilt()) <= p.spoilt {
 		return
 	}
-	p.damaged, p.lostAt = true, p.now.Mono
+	p.damaged, p.spoilt, p.lostAt = true, len(p.Shelves.Spoilt()), p.now.Mono
 	p.statement, p.copied = Statement{Lost: Never, Rebooted: Never}, false
 	p.beginEra()
 	p.forgetTables()
@@ -124,14 +124,18 @@ func (p *Plane) dateLosses() {
 // callForLevels does so on the links whose statements this peer is waiting for.
 func (p *Plane) callForLevels() {
 	e, floor, sealed := *p.era(), p.floor(), p.lostAt+SealLife
+	gap := min(max(hurriedWant, (p.now.Mono-p.cutAt)/2), callEvery) // After an outage, mates' statements change quickly.
+	if !p.now.Connected {
+		gap = callEvery
+	}
 	for _, l := range p.active {
 		if l.follower == nil {
 			continue
 		}
 		_, heard := p.levels[l.id]
-		wanted := l.mate && (p.vouched > floor || e.latest() > floor) || l.onPath() && e.Own > floor || !heard && p.inheritsFrom(l.id)
+		wanted := l.mate && (max(p.vouched, e.latest()) > floor || p.held.Len() > 0) || !heard && (l.onPath() && e.Own > floor || p.inheritsFrom(l.id))
 		last := calledAt(l.follower.call)
-		if wanted && (l.follower.call == 0 || p.now.Mono >= last+callEvery || last < sealed && sealed <= p.now.Mono) {
+		if wanted && (l.follower.call == 0 || p.now.Mono >= last+gap || last < sealed && sealed <= p.now.Mono) {
 			p.call(l)
 		}
 	}

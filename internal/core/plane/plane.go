@@ -75,6 +75,7 @@ type Plane struct {
 	beatAt, tidyAt time.Duration
 	up             map[roster.ID]bool
 	eager          flow.Bucket
+	shares         map[roster.ID]*flow.Bucket // of a tight disk, by holder
 	found          []shelf.Place
 	oldest         uint64 // the first epoch that is kept
 	statement      Statement
@@ -82,6 +83,7 @@ type Plane struct {
 	lostAt, cutAt time.Duration
 	// copied says that the last loss may have been none: see Copied.
 	copied, damaged bool
+	spoilt          int // the shelves in which damage has been found
 	term
 	holder
 }
@@ -111,6 +113,9 @@ type term struct {
 	newLevels bool
 	visits    visits
 
+	releasing           *table // or nil
+	adoptedAt, polledAt time.Duration
+
 	sealer
 	held      flow.FIFO[held]
 	uncalled  bool
@@ -120,7 +125,7 @@ type term struct {
 // New starts a plane from what its shelves hold.
 func New(cfg Config) *Plane {
 	cfg.Budget = cmp.Or(cfg.Budget, DefaultBudget)
-	p := &Plane{Config: cfg, up: map[roster.ID]bool{}, eager: flow.NewBucket(eagerRows, 2*eagerRows)}
+	p := &Plane{Config: cfg, up: map[roster.ID]bool{}, shares: map[roster.ID]*flow.Bucket{}, eager: flow.NewBucket(eagerRows, 2*eagerRows)}
 	p.recallStatement()
 	if len(p.statement.Eras) > 0 {
 		p.era().Away = Never
@@ -141,8 +146,9 @@ func (p *Plane) Version() uint64 {
 func (p *Plane) Adopt(now role.Moment, seat role.Seat) {
 	p.now = now
 	open := p.inquiries
+	p.abandonRelease()
 	p.term = term{
-		seat: seat, committee: nowhere, vouched: Never, earlier: map[uint64]*rules.Version{},
+		seat: seat, adoptedAt: now.Mono, committee: nowhere, vouched: Never, earlier: map[uint64]*rules.Version{},
 		wanting: map[Name]time.Duration{}, levels: map[roster.ID]level{},
 	}
 	p.beginEra()
@@ -159,12 +165,10 @@ func (p *Plane) Adopt(now role.Moment, seat role.Seat) {
 }
 
 func (p *Plane) takeSeat() {
-	layout := p.seat.Rules.Layout
-	rate := max(leastSlowRows, slowRows/float64(layout.Committees()))
-	p.slowBudget = flow.NewBucket(rate, rate)
 	if !p.seated() {
 		return
 	}
+	layout := p.seat.Rules.Layout
 	p.committee = p.seat.Committee()
 	for committee := range layout.Committees() {
 		p.steps = append(p.steps, layout.Toward(p.committee, committee))
@@ -176,6 +180,7 @@ func (p *Plane) takeSeat() {
 
 // forgetTables leaves only what the store knows. Shelves whose summaries are behind are read again.
 func (p *Plane) forgetTables() {
+	p.abandonRelease()
 	p.tables, p.loading, p.loaded, p.changed, p.grown = nil, nil, nil, nil, nil
 	p.owing, p.asking, p.timers = nil, map[Name]*ask{}, flow.Timers[*ask]{}
 	p.goodPaths, p.failures = map[int]int{}, map[int]failures{}
@@ -230,6 +235,7 @@ func (p *Plane) Tick(now role.Moment) Output {
 	p.work = max(p.work, p.budget()/2) // What has been taken must go on, however much more is coming.
 	p.tendLinks()
 	p.serveLinks()
+	p.release()
 	if now.Mono >= p.tidyAt {
 		p.tidyAt = now.Mono + summaryGap
 		p.tidyTables()
@@ -251,14 +257,17 @@ func (p *Plane) tickSeated() {
 	p.closeSeals()
 	p.sweepShelves()
 	p.sendAsks()
-	if p.now.Mono >= p.beatAt {
+	newBeat := p.now.Mono >= p.beatAt
+	if newBeat {
 		p.beatAt = p.now.Mono + beat
+		p.setFloodBudget()
 		p.detour()
 		p.forgetWants()
 		p.noteTaken()
 		p.planVisits()
+		p.planRelease()
 	}
-	if p.newLevels || p.now.Mono == p.beatAt-beat {
+	if p.newLevels || newBeat {
 		p.newLevels = false
 		p.mend()
 	}

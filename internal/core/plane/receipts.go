@@ -79,7 +79,8 @@ func (p *Plane) logReceipt(t *table, receipt rules.Receipt, names []Name) {
 	p.readNote(t, at, note)
 	t.unsaved = max(0, t.unsaved-len(names))
 	p.sum(t)
-	p.unsynced.Push(savedAt{t.lastReceipt, uint64(len(names))})
+	p.signed += uint64(len(names))
+	p.unsynced.Push(savedAt{t.lastReceipt, p.signed})
 	for _, name := range names {
 		if a := p.asking[name]; a != nil && a.urgent {
 			p.Disk.Await()
@@ -95,12 +96,9 @@ func (p *Plane) leave(t *table, index int) {
 		if !l.mate || l.server == nil {
 			continue
 		}
-		for _, at := range l.server.behind {
+		if at := l.server.progressIn(t); at != nil {
 			for lane := range Lanes {
-				l.server.due[lane] = l.server.due[lane] || at.table == t && at.at[lane].Rows <= index
-			}
-			if at.table.epoch <= t.epoch {
-				break
+				l.server.due[lane] = l.server.due[lane] || at.at[lane].Rows <= index
 			}
 		}
 	}
@@ -108,7 +106,7 @@ func (p *Plane) leave(t *table, index int) {
 
 func (p *Plane) countSaved() {
 	for p.unsynced.Len() > 0 && p.Disk.Safe(p.unsynced.Front().mark) {
-		p.saved += p.unsynced.Pop().reports
+		p.saved = p.unsynced.Pop().reports
 	}
 }
 

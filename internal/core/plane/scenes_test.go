@@ -154,6 +154,27 @@ func TestAFormerCommitteeIsAskedUntilItsReportsAreInherited(t *testing.T) {
 	}
 }
 
+func TestEarlierVersionsReportsAreReleasedOnceTheyAreInherited(t *testing.T) {
+	w := town(t)
+	var mail []evidence.Report
+	for i := range 300 {
+		mail = append(mail, w.deliver(w.item(), roster.ID(i%30)))
+	}
+	w.run(time.Minute)
+	first := w.kept(w.Roster.IDs()...)
+	for range 3 {
+		w.reseed()
+		w.run(15 * time.Minute)
+	}
+	if last := w.kept(w.Roster.IDs()...); last > first*5/4 {
+		t.Errorf("a peer kept at most %d reports under the first version, and keeps %d under the fourth", first, last)
+	}
+	for _, r := range mail {
+		w.awaitHome(r, 0)
+	}
+	w.wantWhole(1, mail[0])
+}
+
 // flood has some peers claim so many new items in each second.
 func (w *world) flood(d time.Duration, perSecond int, by ...roster.ID) {
 	for range d / tick {
@@ -231,7 +252,7 @@ func TestAFullDiskRefusesMailAndDropsNone(t *testing.T) {
 		w.start(id, plane.Intact)
 	}
 	r, n := w.save(w.item(), 0), w.nodes[1]
-	for taken := 0; n.Observe(n.moment(), w.ReportAt(w.item(), 1, w.wall()), true); taken++ {
+	for taken := 0; !n.Full() && n.Observe(n.moment(), w.ReportAt(w.item(), 1, w.wall()), true); taken++ {
 		if taken > 1<<20/100 {
 			t.Fatalf("a node with 1 MiB has taken %d reports", taken)
 		}

@@ -33,6 +33,7 @@ type asked struct {
 	came wire.Message
 	at   time.Duration
 	slow bool
+	turn int // among its holder's slow ones
 }
 
 type ownSeal struct {
@@ -76,7 +77,7 @@ func (p *Plane) takeAsk(m wire.Message) (work params.Work, honest bool) {
 // seal makes one seal for each shelf that has been asked about. Slow reports have their own, so that they hold up no others.
 func (p *Plane) seal() {
 	p.seals = slices.DeleteFunc(p.seals, func(s *ownSeal) bool { return p.now.Mono > s.made+SealLife })
-	if len(p.asked) == 0 || len(p.seals) >= maxSeals || !p.hasRoom(FirstLane) {
+	if len(p.asked) == 0 || len(p.seals) >= maxSeals || !p.hasRoom() {
 		return
 	}
 	urgent := p.sealer.urgent
@@ -101,15 +102,16 @@ func (p *Plane) seal() {
 
 func compareFlags(a, b bool) int { return cmp.Compare(appendFlag(nil, a)[0], appendFlag(nil, b)[0]) }
 
-// rationAsked takes up to a seal's worth of the reports that wait, each once. It drops slow ones beyond the ration, before they are verified.
+// rationAsked takes up to a seal's worth of the reports that wait, each once. Holders take turns at the ration of slow ones, and the rest are dropped unverified.
 func (p *Plane) rationAsked() (taken []asked) {
-	seen, waiting := map[Name]bool{}, p.asked[:0]
+	seen, turns, waiting := map[Name]bool{}, map[roster.ID]int{}, p.asked[:0]
+	var slow []asked
 	for _, a := range p.asked {
 		t := p.table(a.came.Epoch)
 		switch {
 		case t == nil || seen[a.name] || p.now.Mono > a.at+SealLife:
 			continue
-		case len(taken) == SealNames || !p.open(t):
+		case len(taken)+len(slow) == SealNames || !p.open(t):
 			waiting = append(waiting, a)
 			continue
 		}
@@ -120,7 +122,18 @@ func (p *Plane) rationAsked() (taken []asked) {
 			at := placesUnder(p.seat.Rules, a.Item)
 			a.slow = p.allowed(t, a.Holder, at, at.of(p.committee)) <= 0
 		}
-		if !a.slow || p.hasRoom(SlowLane) && p.sealer.ration.Take(p.now.Mono) {
+		if a.slow {
+			turns[a.Holder]++
+			a.turn = turns[a.Holder]
+			slow = append(slow, a)
+		} else {
+			taken = append(taken, a)
+		}
+	}
+	slices.SortStableFunc(slow, func(a, b asked) int { return cmp.Compare(a.turn, b.turn) })
+	for _, a := range slow {
+		if p.sealer.ration.Tokens(p.now.Mono) >= 1 && p.spendShare(a.Holder) {
+			p.sealer.ration.Spend(p.now.Mono, 1)
 			taken = append(taken, a)
 		}
 	}

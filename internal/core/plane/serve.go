@@ -5,14 +5,17 @@ package plane
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
 // server is one session.
 type server struct {
+	began         time.Duration
 	nonce, number uint64
 	// numberAtSlot is what number was at the last slot. An Ack that stays below it shows a loss.
 	numberAtSlot, acked uint64
@@ -36,11 +39,10 @@ type progress struct {
 }
 
 func (p *Plane) takeHello(l *link, h HelloBody) {
-	if p.now.Mono < l.listenAt || l.committee == nowhere {
+	if !p.listens(l) {
 		return
 	}
-	l.listenAt = p.now.Mono + helloGap/2
-	l.server = &server{nonce: h.Nonce, due: [Lanes]bool{true, true, true}}
+	l.server = &server{began: p.now.Mono, nonce: h.Nonce, due: [Lanes]bool{true, true, true}}
 	cursors := map[uint64]Cursors{}
 	for _, s := range h.Shelves {
 		cursors[s.Epoch] = s.Cursors
@@ -61,7 +63,7 @@ func (p *Plane) takeHello(l *link, h HelloBody) {
 func (p *Plane) takeAck(l *link, a AckBody) {
 	s := l.server
 	if s == nil || s.nonce != a.Nonce {
-		if l.committee != nowhere && p.now.Mono >= l.listenAt {
+		if p.listens(l) {
 			p.send(l, Level, 0, LevelBody{Nonce: a.Nonce}.Pack(), false)
 		}
 		return
@@ -70,6 +72,28 @@ func (p *Plane) takeAck(l *link, a AckBody) {
 	for lane, credit := range a.Credit {
 		s.credit[lane] = max(s.credit[lane], credit)
 	}
+}
+
+func (s *server) search(t *table) (int, bool) {
+	return slices.BinarySearchFunc(s.behind, t.epoch, func(at *progress, epoch uint64) int { return cmp.Compare(epoch, at.table.epoch) })
+}
+
+// progressIn returns nil for a shelf that has been served in full.
+func (s *server) progressIn(t *table) *progress {
+	if i, found := s.search(t); found {
+		return s.behind[i]
+	}
+	return nil
+}
+
+// listens says whether a link may begin a session. The more its last was served, the longer that must have lasted.
+func (p *Plane) listens(l *link) bool {
+	s := l.server
+	if s == nil {
+		return l.committee != nowhere
+	}
+	served := time.Duration(s.sent[FirstLane]+s.sent[KeptLane]+s.sent[SlowLane]) * time.Second / rowsAgain
+	return p.now.Mono >= s.began+min(max(helloGap/2, served), params.Ban)
 }
 
 // noteGrowth comes before a shelf gains a row. Every session that was at its end is then behind.
@@ -88,8 +112,7 @@ func (p *Plane) noteGrowth(t *table, marks Marks) {
 		if l.server == nil || l.index == nowhere {
 			continue
 		}
-		i, found := slices.BinarySearchFunc(l.server.behind, t.epoch, func(at *progress, epoch uint64) int { return cmp.Compare(epoch, at.table.epoch) })
-		if !found {
+		if i, found := l.server.search(t); !found {
 			at := &progress{table: t, at: allAt(t.whole), said: allAt(t.whole), bodiesFrom: t.whole.Rows}
 			l.server.behind = slices.Insert(l.server.behind, i, at)
 		}
@@ -248,12 +271,14 @@ func (p *Plane) owes(l *link, r *row) (marks Marks, first bool) {
 		}
 		return marks, marks.has(Own) && !old
 	case l.onPath():
-		ahead := r.places.where(func(committee int) bool { return p.steps[committee] == l.committee })
+		ahead := r.places.where(func(committee int) bool {
+			return p.steps[committee] == l.committee || r.marks.has(Around) && p.nearer(l.committee, p.committee, committee)
+		})
 		if marks = ahead & r.marks; marks != 0 {
 			return marks, !old
 		}
 		if r.marks.has(keeper) {
-			return ahead & ToHome, false
+			return ahead & (r.places.of(p.committee) - 1), false // Those are the earlier choices.
 		}
 	case r.marks.has(earlier):
 		return r.marks & r.places.of(l.committee), false

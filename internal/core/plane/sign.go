@@ -68,7 +68,7 @@ func (p *Plane) gather(l *link, s *awaitedSeal) bool {
 			missing = append(missing, Row{Marks: Shared, Name: name})
 		case r.places.of(p.committee) == 0 || !r.marks.has(toAny):
 			return false
-		case r.marks.has(Slow) && !l.ration.Take(p.now.Mono), !p.mark(t, r, Shared):
+		case r.marks.has(Slow) && !p.mayPromote(l, t, r), !p.mark(t, r, Shared):
 			ready = false
 		}
 	}
@@ -76,10 +76,19 @@ func (p *Plane) gather(l *link, s *awaitedSeal) bool {
 		return !ready || p.findRoot(t, s)
 	}
 	waited := s.Flag || !p.busy() || p.now.Mono >= s.came+wantAfter
-	if waited && l.follower != nil && l.owed[KeptLane] < Credit && len(l.follower.asked) < int(Lanes)*Credit {
+	if waited && l.follower != nil && l.owed[KeptLane] < Credit && p.hasRoom() && len(l.follower.asked) < int(Lanes)*Credit {
 		p.want(l, KeptLane, t, missing)
 	}
 	return true
+}
+
+// mayPromote charges a slow report to its sealer's ration, and to its holder's share.
+func (p *Plane) mayPromote(l *link, t *table, r *row) bool {
+	if !l.ration.Take(p.now.Mono) {
+		return false
+	}
+	report, intact := p.report(t, r)
+	return intact && p.spendShare(report.Holder)
 }
 
 func (p *Plane) findRoot(t *table, s *awaitedSeal) bool {

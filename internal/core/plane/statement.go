@@ -19,7 +19,9 @@ type Statement struct {
 	// Lost and Rebooted are the first epochs that the peer's last loss, and its last reboot, cannot have touched.
 	// They speak for the versions that have no Era.
 	Lost, Rebooted uint64
-	Eras           []Era // ascending
+	// Released is the last version of which the peer has begun to drop reports, or 0.
+	Released uint64
+	Eras     []Era // ascending
 }
 
 // An Era is a Statement's part for one roster version. Only the last can change.
@@ -40,6 +42,9 @@ func (e Era) latest() uint64 { return max(e.Own, e.Past, e.Doubt, e.Away) }
 
 // Under returns the Era of a version. A peer that has none never served that version, unless it has forgotten doing so.
 func (s Statement) Under(r *roster.Roster) Era {
+	if r.Version <= s.Released {
+		return Era{Version: r.Version, Own: Never, Past: Never}
+	}
 	if i := slices.IndexFunc(s.Eras, func(e Era) bool { return e.Version == r.Version }); i >= 0 {
 		return s.Eras[i]
 	}
@@ -57,7 +62,7 @@ func (s Statement) Under(r *roster.Roster) Era {
 func (s Statement) Pack() []byte { return s.pack(nil) }
 
 func (s Statement) pack(b []byte) []byte {
-	b = appendNumbers(b, s.Lost, s.Rebooted, uint64(len(s.Eras)))
+	b = appendNumbers(b, s.Lost, s.Rebooted, s.Released, uint64(len(s.Eras)))
 	for _, e := range s.Eras {
 		b = appendNumbers(b, e.Version, e.Own, e.Past, e.Doubt, e.Away)
 	}
@@ -66,7 +71,7 @@ func (s Statement) pack(b []byte) []byte {
 
 func readStatement(in *wire.Reader) Statement {
 	epoch := func() uint64 { return uint64(in.Int()) }
-	s := Statement{Lost: epoch(), Rebooted: epoch()}
+	s := Statement{Lost: epoch(), Rebooted: epoch(), Released: in.Uint64()}
 	eras := in.Int()
 	if eras > maxEras {
 		in.Fail()

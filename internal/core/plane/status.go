@@ -22,14 +22,11 @@ type Status struct {
 
 // Status describes the plane.
 func (p *Plane) Status() Status {
-	s := Status{Saved: p.saved}
+	s := Status{Saved: p.saved, Unsaved: p.unsaved()}
 	for _, epoch := range []uint64{p.now.Epoch - 1, p.now.Epoch} {
 		if i, found := p.search(epoch); found && p.open(p.tables[i]) {
 			s.Held += p.tables[i].held
 		}
-	}
-	for _, t := range p.owing {
-		s.Unsaved += t.unsaved
 	}
 	if !p.seated() {
 		return s

@@ -30,6 +30,7 @@ type summary struct {
 	end     shelf.Offset
 	whole   Cursor
 	unsaved int // own reports with no receipt
+	foreign int // rows that can be released
 	// followed has this peer's cursors in each neighbour's shelf, by link.index.
 	followed []Cursors
 }
@@ -147,7 +148,7 @@ func (p *Plane) read(epoch uint64, at shelf.Offset) (evidence.Report, bool) {
 }
 
 func (s summary) pack(version uint64) []byte {
-	b := s.whole.pack(appendNumbers(nil, version, uint64(s.end), uint64(s.unsaved)))
+	b := s.whole.pack(appendNumbers(nil, version, uint64(s.end), uint64(s.unsaved), uint64(s.foreign)))
 	for _, cursors := range s.followed {
 		b = cursors.pack(b)
 	}
@@ -160,7 +161,7 @@ func readSummary(b []byte, version uint64) summary {
 	if in.Uint64() != version {
 		return summary{}
 	}
-	s := summary{end: shelf.Offset(in.Uint64()), unsaved: in.Int(), whole: readCursor(in)}
+	s := summary{end: shelf.Offset(in.Uint64()), unsaved: in.Int(), foreign: in.Int(), whole: readCursor(in)}
 	for in.More() {
 		s.followed = append(s.followed, readCursors(in))
 	}

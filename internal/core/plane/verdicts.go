@@ -1,6 +1,8 @@
 package plane
 
 import (
+	"slices"
+
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -36,9 +38,13 @@ func (p *Plane) Truths(reports []evidence.Report) (truths []bool, work params.Wo
 	}
 	for from := 0; from < len(unknown); from += params.VerifyTogether {
 		some := unknown[from:min(from+params.VerifyTogether, len(unknown))]
-		for i, isTrue := range p.seat.Rules.Truths(some) {
+		verdicts := p.seat.Rules.Truths(some)
+		for i, isTrue := range verdicts {
 			truths[indexes[from+i]] = isTrue
 			p.verdicts.note(some[i].Digest(), isTrue)
+		}
+		if slices.Contains(verdicts, false) { // Each was then verified again, alone.
+			work += 2 * params.Work(len(some)) * params.Verifying(some[0].Drawn())
 		}
 	}
 	return truths, work + params.Work(len(reports))*rowWork/4

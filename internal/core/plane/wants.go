@@ -15,7 +15,7 @@ import (
 type want struct {
 	marks Marks
 	lane  Lane
-	until time.Duration
+	at    time.Duration
 }
 
 type bodies struct {
@@ -33,24 +33,24 @@ func (p *Plane) takeBodies(l *link, epoch uint64, body BodiesBody) {
 func (p *Plane) want(l *link, lane Lane, t *table, rows []Row) {
 	f, now := l.follower, p.now.Mono
 	life := wantLife + 2*p.now.RoundTrip
-	alone := life
+	patience := life
 	if p.held.Len() > 0 {
-		alone = hurriedWant + p.now.RoundTrip
+		patience = hurriedWant + p.now.RoundTrip
 	}
 	var names []Name
 	for _, r := range rows {
-		earlier, asked := f.asked[r.Name]
+		last, asked := f.asked[r.Name]
 		since, wanted := p.wanting[r.Name]
-		if asked && now < earlier.until || !asked && wanted && now < since+alone {
+		if asked && now < last.at+2*p.now.Stretch(patience) || !asked && wanted && now < since+patience {
 			continue
 		}
-		if asked {
+		if asked && now > last.at+life {
 			l.slowUntil = now + params.Distrust
 		}
 		if now >= l.slowUntil {
 			p.wanting[r.Name] = now
 		}
-		f.asked[r.Name] = want{r.Marks, lane, now + 2*p.now.Stretch(life)}
+		f.asked[r.Name] = want{r.Marks, lane, now}
 		names = append(names, r.Name)
 	}
 	for some := range slices.Chunk(names, PageRows) {
@@ -61,7 +61,7 @@ func (p *Plane) want(l *link, lane Lane, t *table, rows []Row) {
 // readBodies takes the reports that a link was asked for. One that has called a forgery verified is a liar.
 func (p *Plane) readBodies(l *link) {
 	f := l.follower
-	for f.bodies.Len() > 0 && p.work > 0 && p.hasRoom(FirstLane) {
+	for f.bodies.Len() > 0 && p.work > 0 && p.hasRoom() {
 		b := f.bodies.Pop()
 		i, found := p.search(b.epoch)
 		if !found || !p.open(p.tables[i]) {
@@ -116,7 +116,7 @@ func (p *Plane) forgetWants() {
 		if f == nil {
 			continue
 		}
-		maps.DeleteFunc(f.asked, func(_ Name, w want) bool { return w.until+SealLife <= p.now.Mono })
+		maps.DeleteFunc(f.asked, func(_ Name, w want) bool { return w.at+params.Ban <= p.now.Mono })
 		if f.done == f.got || len(f.withdrawn) > int(Lanes)*Credit {
 			clear(f.withdrawn)
 		}

@@ -68,3 +68,11 @@ func (s *Store) copyOn(old *shelf, keep func(Entry) bool) bool {
 	}
 	return !old.unreadable // What the disk will not give now, it may later.
 }
+
+// Abandon forgets a Rewrite that is under way.
+func (s *Store) Abandon(epoch uint64) {
+	if sh := s.shelf(epoch); sh != nil && sh.draft != nil {
+		s.remove(&sh.draft.file)
+		sh.draft = nil
+	}
+}

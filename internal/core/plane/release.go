@@ -1,0 +1,103 @@
+package plane
+
+// Each version deals the reports out anew. This file lets a peer drop those that it had only for earlier ones (rule 13).
+
+import (
+	"github.com/samber/lo"
+
+	"tallyfold.org/tallyfold/internal/core/shelf"
+)
+
+// isForeign says whether a row is of no use to the peer, once it has been handed over.
+func isForeign(r *row) bool { return r.marks.has(earlier) && !r.marks.has(Own|keeper) }
+
+// mayRelease says whether the network has no more need of the peer's word on earlier versions, or the disk has more need of the room.
+func (p *Plane) mayRelease() bool {
+	floor := p.floor()
+	heirs := lo.CountBy(p.streams, func(l *link) bool {
+		level, heard := p.levels[l.id]
+		return heard && level.Under(p.seat.Rules.Roster).Past <= floor
+	})
+	return p.era().Past <= floor && 2*heirs > len(p.streams) || p.takes(tight)
+}
+
+// handedOver says whether over half of the peer's streams have been served all of a shelf.
+func (p *Plane) handedOver(t *table) bool {
+	served := lo.CountBy(p.streams, func(l *link) bool {
+		return l.server != nil && l.server.acked >= l.server.numberAtSlot && l.server.progressIn(t) == nil
+	})
+	return 2*served > len(p.streams)
+}
+
+// nextToRelease returns a shelf that has rows to release, or nil.
+func (p *Plane) nextToRelease() *table {
+	t, _ := lo.Find(p.tables, func(t *table) bool {
+		return t.foreign > 0 && t.unsaved == 0 && !p.recent(t.epoch) && p.summed(t) && p.handedOver(t)
+	})
+	return t
+}
+
+// planRelease picks the next shelf to rewrite, and calls for the statements that it takes. One that
+// has been damaged comes first, or each start would take that for another loss.
+func (p *Plane) planRelease() {
+	if p.releasing == nil && p.damaged && len(p.Shelves.Spoilt()) > 0 {
+		p.releasing = p.table(p.Shelves.Spoilt()[0])
+	}
+	if p.releasing != nil || p.now.Mono < p.adoptedAt+releaseEpochs*p.seat.EpochLength() {
+		return
+	}
+	switch t := p.nextToRelease(); {
+	case t == nil:
+	case p.releases():
+		p.releasing = t
+	case p.mayRelease(): // The peer stops vouching for earlier versions first, so that tallies become stale, and never low.
+		p.statement.Released = p.version() - 1
+		p.saveStatement()
+	case p.era().Past <= p.floor() && p.now.Mono >= p.polledAt+p.seat.EpochLength():
+		p.polledAt = p.now.Mono
+		for _, l := range p.streams {
+			p.call(l)
+		}
+	}
+}
+
+func (p *Plane) releases() bool { return p.statement.Released == p.version()-1 }
+
+// abandonRelease is for when the rows that a rewrite has left out may be needed after all.
+func (p *Plane) abandonRelease() {
+	if p.releasing != nil {
+		p.Shelves.Abandon(p.releasing.epoch)
+		p.releasing = nil
+	}
+}
+
+// release rewrites a part of one shelf.
+func (p *Plane) release() {
+	t := p.releasing
+	if t == nil || t.epoch < p.oldest {
+		p.releasing = nil
+		return
+	}
+	if p.work <= 0 || !p.open(t) {
+		return
+	}
+	p.work = 0
+	kept := func(e shelf.Entry) bool {
+		r := t.find(NameOf(e.Report))
+		return r == nil || !isForeign(r) || !p.releases()
+	}
+	if !p.Shelves.Rewrite(t.epoch, kept) {
+		return
+	}
+	p.noteGrowth(t, 0) // Its followers' cursors no longer fit, so they are served it again, by name.
+	p.loaded = lo.Without(p.loaded, t)
+	t.contents, t.sweep, t.end, p.releasing = nil, sweep{}, -1, nil
+	p.spoilt = len(p.Shelves.Spoilt())
+	p.open(t)
+	p.noteOwing(t)
+	for name, a := range p.asking {
+		if a.table == t {
+			delete(p.asking, name)
+		}
+	}
+}
