@@ -62,7 +62,7 @@ func (p *Peer) startCounting() (err error) {
 	}
 	p.plane = plane.New(plane.Config{
 		Disk: p.disk, Shelves: p.shelves, Links: p.links, Random: p.random,
-		Start: p.start(), Budget: p.cfg.ShelfBytes, Rules: p.rulesOf,
+		Start: p.start(), Budget: p.cfg.ShelfBytes, Rules: p.rulesOf, Listed: p.feed.List.Had,
 	})
 	for t := range p.seatedTerms {
 		p.seatCounters(t)

@@ -24,7 +24,7 @@ func (p *Plane) believe(l *link, marks Marks, at places) Marks {
 		if !marks.has(Own) {
 			marks &= Shared
 		}
-		return p.settle(marks&^Own, at)
+		return p.settle(marks&(ToKeepers|Shared), at)
 	}
 	return p.settle(marks&at.where(func(committee int) bool {
 		return committee == p.committee || l.onPath() && p.nearer(p.committee, l.committee, committee)
@@ -40,6 +40,11 @@ func (p *Plane) fillsGap(l *link, lane Lane, epoch uint64, marks Marks) bool {
 func (p *Plane) takeKnown(l *link, lane Lane, t *table, known *row, marks Marks) bool {
 	if marks.has(Shared) && l.mate && (lane != SlowLane || known.marks.has(Slow)) {
 		known.told |= 1 << l.seat
+	}
+	if marks.has(Own) && marks&ToKeepers&^known.marks != 0 { // Only its holder can send a report further.
+		if report, _ := p.report(t, known); p.seat.Rules.RelayOf(report.Holder) != l.id {
+			marks &^= Own
+		}
 	}
 	marks = p.believe(l, marks, known.places)
 	if !p.fillsGap(l, lane, t.epoch, marks) {

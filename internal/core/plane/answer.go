@@ -53,21 +53,43 @@ func (p *Plane) answerHeld() {
 		}
 	}
 	p.uncalled = false
-	for work := params.Work(0); p.held.Len() > 0 && work < p.budget(); {
-		q := p.held.Front()
-		level := p.vouchedSince(q.at) <= p.seat.Rules.FirstCounted(q.came.Epoch) && p.maySign(q.came.Epoch)
-		if !level && p.now.Mono < q.at+levelPatience {
-			return
+	level := func(q held) bool {
+		return p.vouchedSince(q.at) <= p.seat.Rules.FirstCounted(q.came.Epoch) && p.maySign(q.came.Epoch)
+	}
+	// A question that has waited for long enough gets the reports at once, and a count if the Levels still come.
+	work := params.Work(0)
+	for p.unsigned.Len() > 0 && work < p.budget() {
+		q := p.unsigned.Front()
+		if p.now.Mono < q.at+params.QuestionLife && !level(q) {
+			break
 		}
-		if p.held.Pop(); p.now.Mono < q.at+params.QuestionLife {
-			work += p.answer(q, level)
+		p.unsigned.Pop()
+		if p.now.Mono < q.at+params.QuestionLife {
+			work += p.answer(q, true)
+		}
+	}
+	for p.held.Len() > 0 && work < p.budget() {
+		q := p.held.Front()
+		signs := level(q)
+		if !signs && p.now.Mono < q.at+levelPatience {
+			break
+		}
+		p.held.Pop()
+		if p.now.Mono < q.at+params.QuestionLife {
+			work += p.answer(q, signs)
+		}
+		if !signs {
+			p.unsigned.Push(q)
 		}
 	}
 }
 
+// questioned says that a question is waiting for Levels.
+func (p *Plane) questioned() bool { return p.held.Len()+p.unsigned.Len() > 0 }
+
 // answer sends the reports, and then the testimony. Each member begins with another part,
 // since the asker of a hot item has no time to read all that all of them send.
-func (p *Plane) answer(q held, level bool) (work params.Work) {
+func (p *Plane) answer(q held, signs bool) (work params.Work) {
 	const reportsInAPart = params.MaxCarriedBytes / evidence.MaxReportBytes
 	v := p.seat.Rules
 	reports, count, work := p.holdersOf(q.Item, q.came.Epoch)
@@ -85,7 +107,7 @@ func (p *Plane) answer(q held, level bool) (work params.Work) {
 		a.Testimony.Holders = append(a.Testimony.Holders, v.RelayOf(r.Holder))
 	}
 	a.Signature = v.Network.Sign(p.seat.Key, TestimonyDomain, a.Testified(q.came.Period))
-	if level && p.maySign(q.came.Epoch) {
+	if signs && p.maySign(q.came.Epoch) {
 		a.CountSignature = v.Network.Sign(p.seat.Key, rules.TallyDomain, rules.TallyBody(q.Nonce, q.came.Period, count, q.Item))
 	}
 	p.out.Send(q.came.Reply(wire.Answer, a.Pack()))

@@ -122,6 +122,9 @@ func (p *Plane) sendAsks() {
 		}
 		room--
 		wait := p.seat.Retry(p.now, max(1, a.tries-1))
+		if p.failing(p.seat.Rules.Assign(report.Item).Committee(a.choice)) { // So are all the others.
+			wait *= 2
+		}
 		if a.urgent {
 			wait = min(wait, (urgentWait+p.now.RoundTrip)<<a.tries)
 		}

@@ -5,6 +5,9 @@ package plane
 import (
 	"math/bits"
 	"slices"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // detour looks at the rows that have come since it last did, and at all recent ones if another peer has fallen silent.
@@ -57,4 +60,64 @@ func (p *Plane) nearer(one, other, to int) bool {
 		one, other = layout.Toward(one, to), layout.Toward(other, to)
 	}
 	return other != to
+}
+
+// A detoured item has come to this spare more than once.
+type detoured struct {
+	item    evidence.Item
+	epoch   uint64
+	recount bool
+}
+
+func (p *Plane) noteDetoured(item evidence.Item, epoch uint64) {
+	if p.detoured.Len() < maxAsked {
+		p.detoured.Set(p.now.Mono, detoured{item: item, epoch: epoch})
+	}
+}
+
+// shareDetoured has a spare tell its mates of an item, if it has more holders than the list shows, and from then on.
+// The holders' reports may have taken different paths, so that no one member has them all.
+func (p *Plane) shareDetoured() {
+	done := map[detoured]bool{}
+	for p.detoured.Due(p.now.Mono) && p.work > 0 {
+		d := p.detoured.Pop()
+		if done[d] {
+			continue
+		}
+		done[d] = true
+		holders, shared := map[roster.ID]bool{}, false
+		for _, r := range p.keptRows(d.item) {
+			holders[r.holder], shared = true, shared || r.table.find(r.name).marks.has(Shared)
+		}
+		switch listed := p.Listed(d.item, d.epoch); {
+		case shared || len(holders) > listed && (listed == 0 || d.recount):
+			for _, r := range p.keptRows(d.item) {
+				p.mark(r.table, r.table.find(r.name), Shared|Slow)
+			}
+		case len(holders) > listed: // The home may be about to recount it.
+			p.detoured.Set(p.now.Mono+p.seat.EpochLength()*3/4, detoured{d.item, d.epoch, true})
+		}
+	}
+}
+
+type keptRow struct {
+	table  *table
+	name   Name
+	holder roster.ID
+}
+
+// keptRows returns an item's recent rows that are bound for this peer's committee.
+func (p *Plane) keptRows(item evidence.Item) (rows []keptRow) {
+	for _, place := range p.Shelves.Find(item, nil) {
+		t := p.table(place.Epoch)
+		if !p.recent(place.Epoch) || !p.open(t) {
+			continue
+		}
+		p.work -= rowWork
+		report, intact := p.read(place.Epoch, place.At)
+		if r := t.find(NameOf(report)); intact && r != nil && r.marks.has(keeper) {
+			rows = append(rows, keptRow{t, r.name, place.Holder})
+		}
+	}
+	return rows
 }

@@ -151,7 +151,7 @@ func (p *Plane) followLane(l *link, lane Lane) {
 // awaitsPath says whether the reports that a page names are probably about to come by this peer's own path.
 func (p *Plane) awaitsPath(lane Lane, pg *page) bool {
 	wait := wantAfter
-	if p.held.Len() > 0 {
+	if p.questioned() {
 		wait = hurriedWant
 	}
 	return lane == KeptLane && p.recent(pg.epoch) && p.now.Mono < pg.came+wait

@@ -27,22 +27,9 @@ func (p *Plane) add(t *table, name Name, r evidence.Report, marks Marks) bool {
 		p.sum(t)
 	}
 	if marks.has(keeper) && !marks.has(Shared|Slow) && ofItem > 1 {
-		p.shareItem(r.Item)
+		p.noteDetoured(r.Item, t.epoch)
 	}
 	return true
-}
-
-// shareItem has a spare tell its mates of an item that has come more than once. Its holders' reports may have taken different paths.
-func (p *Plane) shareItem(item evidence.Item) {
-	places := p.Shelves.Find(item, nil)
-	for _, place := range places[max(0, len(places)-2):] {
-		t := p.table(place.Epoch)
-		if report, intact := p.read(place.Epoch, place.At); intact && p.open(t) {
-			if r := t.find(NameOf(report)); r != nil && r.marks.has(keeper) {
-				p.mark(t, r, Shared|Slow)
-			}
-		}
-	}
 }
 
 // mark gives a report that an open table has some more marks, unless it has those. It returns false if the disk takes no more.

@@ -9,6 +9,7 @@ import (
 	"github.com/samber/lo"
 
 	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/shelf"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -49,7 +50,7 @@ func (p *Plane) recallStatement() {
 	case p.Start == Rebooted && len(p.statement.Eras) > 0:
 		p.statement.Rebooted, p.era().Doubt = Never, Never
 	}
-	p.damaged, p.spoilt = p.Shelves.Damaged(), len(p.Shelves.Spoilt())
+	p.damaged = p.Shelves.Damaged()
 }
 
 func (p *Plane) saveStatement() { p.Shelves.SetState(appendFlag(p.statement.Pack(), p.copied)) }
@@ -83,17 +84,29 @@ func (p *Plane) beginEra() {
 
 // checkDisk takes damage that has just been found for a loss.
 func (p *Plane) checkDisk() {
-	if !p.Shelves.Damaged() || p.damaged && len(p.Shelves.Spoilt()) <= p.spoilt {
+	if p.repairing || !p.Shelves.Damaged() || p.damaged && len(p.Shelves.Spoilt()) == 0 {
 		return
 	}
-	p.damaged, p.spoilt, p.lostAt = true, len(p.Shelves.Spoilt()), p.now.Mono
+	p.damaged, p.repairing = true, true
 	p.statement, p.copied = Statement{Lost: Never, Rebooted: Never}, false
 	p.beginEra()
+	p.abandonRelease()
+}
+
+// repair rewrites the damaged shelves, or each start would find another loss. It says whether that is over, and all that followed from them forgotten.
+func (p *Plane) repair() bool {
+	for _, epoch := range p.Shelves.Spoilt() {
+		if !p.Shelves.Rewrite(epoch, func(shelf.Entry) bool { return true }) {
+			return false
+		}
+	}
+	p.repairing, p.lostAt = false, p.now.Mono
 	p.forgetTables()
 	for _, l := range p.active {
 		l.server, l.follower, l.seals = nil, nil, nil
 	}
 	clear(p.levels)
+	return true
 }
 
 // dateLosses notes a cut. It waits for the clock to be borne out before it dates that or a loss, since one that is slow would hide it.
@@ -133,7 +146,7 @@ func (p *Plane) callForLevels() {
 			continue
 		}
 		_, heard := p.levels[l.id]
-		wanted := l.mate && (max(p.vouched, e.latest()) > floor || p.held.Len() > 0) || !heard && (l.onPath() && e.Own > floor || p.inheritsFrom(l.id))
+		wanted := l.mate && (max(p.vouched, e.latest()) > floor || p.questioned()) || !heard && (l.onPath() && e.Own > floor || p.inheritsFrom(l.id))
 		last := calledAt(l.follower.call)
 		if wanted && (l.follower.call == 0 || p.now.Mono >= last+gap || last < sealed && sealed <= p.now.Mono) {
 			p.call(l)

@@ -24,6 +24,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // Start is what a peer knows of its disk when it starts.
@@ -54,6 +55,8 @@ type Config struct {
 	Start   Start
 	// Budget is the disk that the shelves may take, in bytes, or 0 for DefaultBudget.
 	Budget int64
+	// Listed returns the count that the list has had for an item, in an epoch.
+	Listed func(item evidence.Item, epoch uint64) int
 	// Rules returns those of an earlier version, or nil if it is not kept.
 	Rules func(version uint64) *rules.Version
 }
@@ -83,7 +86,8 @@ type Plane struct {
 	lostAt, cutAt time.Duration
 	// copied says that the last loss may have been none: see Copied.
 	copied, damaged bool
-	spoilt          int // the shelves in which damage has been found
+	// repairing says that damage has been found, and is still on the shelves.
+	repairing bool
 	term
 	holder
 }
@@ -113,13 +117,14 @@ type term struct {
 	newLevels bool
 	visits    visits
 
+	detoured            flow.Timers[detoured]
 	releasing           *table // or nil
 	adoptedAt, polledAt time.Duration
 
 	sealer
-	held      flow.FIFO[held]
-	uncalled  bool
-	inquiries []*inquiry
+	held, unsigned flow.FIFO[held]
+	uncalled       bool
+	inquiries      []*inquiry
 }
 
 // New starts a plane from what its shelves hold.
@@ -227,6 +232,9 @@ func (p *Plane) Tick(now role.Moment) Output {
 	p.ticks++
 	p.work = p.budget()
 	p.checkDisk()
+	if p.repairing && !p.repair() {
+		return Output{}
+	}
 	p.dateLosses()
 	p.loadTables()
 	if p.seated() {
@@ -262,6 +270,7 @@ func (p *Plane) tickSeated() {
 		p.beatAt = p.now.Mono + beat
 		p.setFloodBudget()
 		p.detour()
+		p.shareDetoured()
 		p.forgetWants()
 		p.noteTaken()
 		p.planVisits()

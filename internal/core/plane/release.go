@@ -37,12 +37,8 @@ func (p *Plane) nextToRelease() *table {
 	return t
 }
 
-// planRelease picks the next shelf to rewrite, and calls for the statements that it takes. One that
-// has been damaged comes first, or each start would take that for another loss.
+// planRelease picks the next shelf to rewrite, and calls for the statements that it takes.
 func (p *Plane) planRelease() {
-	if p.releasing == nil && p.damaged && len(p.Shelves.Spoilt()) > 0 {
-		p.releasing = p.table(p.Shelves.Spoilt()[0])
-	}
 	if p.releasing != nil || p.now.Mono < p.adoptedAt+releaseEpochs*p.seat.EpochLength() {
 		return
 	}
@@ -84,7 +80,7 @@ func (p *Plane) release() {
 	p.work = 0
 	kept := func(e shelf.Entry) bool {
 		r := t.find(NameOf(e.Report))
-		return r == nil || !isForeign(r) || !p.releases()
+		return r == nil || !isForeign(r)
 	}
 	if !p.Shelves.Rewrite(t.epoch, kept) {
 		return
@@ -92,7 +88,6 @@ func (p *Plane) release() {
 	p.noteGrowth(t, 0) // Its followers' cursors no longer fit, so they are served it again, by name.
 	p.loaded = lo.Without(p.loaded, t)
 	t.contents, t.sweep, t.end, p.releasing = nil, sweep{}, -1, nil
-	p.spoilt = len(p.Shelves.Spoilt())
 	p.open(t)
 	p.noteOwing(t)
 	for name, a := range p.asking {

@@ -265,7 +265,7 @@ func (p *Plane) owes(l *link, r *row) (marks Marks, first bool) {
 	switch {
 	case l.mate:
 		if r.marks.has(Own) && r.marks.has(toAny) {
-			marks = r.marks & (Own | toAny | Shared)
+			marks = r.marks & (Own | ToKeepers | Shared)
 		} else if r.marks.has(Shared) && r.told>>l.seat&1 == 0 {
 			marks = Shared
 		}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -34,7 +36,7 @@ func (p *Plane) want(l *link, lane Lane, t *table, rows []Row) {
 	f, now := l.follower, p.now.Mono
 	life := wantLife + 2*p.now.RoundTrip
 	patience := life
-	if p.held.Len() > 0 {
+	if p.questioned() {
 		patience = hurriedWant + p.now.RoundTrip
 	}
 	var names []Name
@@ -69,11 +71,14 @@ func (p *Plane) readBodies(l *link) {
 		}
 		rows := f.awaited(b.Rows)
 		if l.suspicion.left > 0 {
-			l.suspicion.left = max(0, l.suspicion.left-len(rows))
-			if p.withdrawForgeries(rows) && b.Verified {
+			if !b.Verified { // It was asked before the forgery, or will not say. They are wanted again.
+				continue
+			}
+			if p.withdrawForgeries(rows) {
 				p.shun(l)
 				return
 			}
+			l.suspicion.left = max(0, l.suspicion.left-lo.CountBy(rows, Row.HasBody))
 		}
 		for _, r := range rows {
 			p.takeWanted(l, p.tables[i], r)

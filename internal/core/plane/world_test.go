@@ -105,6 +105,7 @@ func (w *world) start(id roster.ID, how plane.Start) {
 	}
 	n.Plane = plane.New(plane.Config{
 		Disk: n.disk, Shelves: rulestest.Must(shelf.Open(n.disk)), Links: n, Start: how, Budget: w.budget,
+		Listed: func(evidence.Item, uint64) int { return 0 },
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 2)),
 		Rules:  func(version uint64) *rules.Version { return w.versions[version-1].Version },
 	})

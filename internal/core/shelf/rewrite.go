@@ -9,6 +9,8 @@ const rewriteBytes = params.SyncBytes / 2
 type draft struct {
 	*shelf
 	read Offset // in the old one
+	// known says that the old one was spoilt when the copy began. Damage that only the copy finds leaves the new one spoilt.
+	known bool
 }
 
 // Rewrite replaces a shelf with a copy that has its notes, and those of its entries that keep accepts. Damaged records are left out.
@@ -25,6 +27,7 @@ func (s *Store) Rewrite(epoch uint64, keep func(Entry) bool) (done bool) {
 		return false
 	}
 	fresh := old.draft.shelf
+	fresh.spoilt = old.spoilt && !old.draft.known
 	old.draft, s.shelves[i] = nil, fresh
 	s.discard(old) // A start takes the older of two files, so this is the moment of the change.
 	s.disk.MoveMark()
@@ -40,7 +43,7 @@ func (s *Store) Rewrite(epoch uint64, keep func(Entry) bool) (done bool) {
 func (s *Store) beginDraft(old *shelf) bool {
 	if old.draft == nil {
 		if sh := s.newShelf(old.epoch); sh != nil {
-			old.draft = &draft{shelf: sh}
+			old.draft = &draft{shelf: sh, known: old.spoilt}
 		}
 	}
 	return old.draft != nil
