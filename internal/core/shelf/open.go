@@ -21,11 +21,9 @@ func Open(disk *store.Disk) (*Store, error) {
 	s := &Store{disk: disk, files: files, secret: sha256.Sum256(secret), serial: 1, damaged: damaged}
 	var names []fileName
 	for text := range lengths {
-		name, ok := parseName(text)
-		if !ok {
-			return nil, fmt.Errorf("the shelves have a file %q, which a newer tallyfold wrote; install that one again", text)
+		if name, ok := parseName(text); ok { // Any other is not the store's.
+			names = append(names, name)
 		}
-		names = append(names, name)
 	}
 	slices.SortFunc(names, func(a, b fileName) int {
 		return cmp.Or(cmp.Compare(a.serial, b.serial), strings.Compare(a.String(), b.String()))
