@@ -113,7 +113,7 @@ func (j *job) run(damaged bool) (err error) {
 			return err
 		}
 	}
-	if j.shelves.State() == nil && !j.shelves.SetState(j.standing.statement(j.Genesis).Pack()) {
+	if j.shelves.State() == nil && !j.shelves.SetState(j.standing.statement(j.Genesis, j.Rosters).Pack()) {
 		return j.refusal()
 	}
 	if err := errors.Join(j.AppendFile(doneFile, nil), j.Sync()); err != nil {

@@ -3,6 +3,8 @@ package importer
 // This file works out what a peer can vouch for, from the notes that it made of catching up and of losses.
 
 import (
+	"math"
+
 	"tallyfold.org/tallyfold/internal/core/plane"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -15,20 +17,28 @@ var lostStatement = plane.Statement{Lost: plane.Never, Rebooted: plane.Never}
 // handover is for how many epochs after a version's first its predecessor's committees may have saved reports.
 const handover = 5
 
-// lostInKey stands among the versions of a window's note, before the last epoch whose reports the peer may have lost.
-const lostInKey = 0
+// These stand among the versions of a window's note.
+const (
+	lostInKey   = 0             // before the last epoch whose reports the peer may have lost
+	pastFromKey = math.MaxInt64 // before the version under which it was given the past, if it had lost that
+)
 
 type standing struct {
-	// caughtUp is the latest version under which the peer has caught up, since its log was last in doubt.
-	caughtUp *roster.Roster
+	// caughtUp is the last epoch in which the peer had caught up with its mates, or 0 if its log has been in doubt since.
+	caughtUp uint64
 	// shelved says that this log has had shelves, which are then gone.
 	shelved bool
-	// These three are what the window's last note says. noted has the versions under which the peer was level with its partners.
-	whole     bool
-	noted     map[uint64]uint64
-	lossesEnd uint64
+	window  windowNote
 	// leftOut is the first epoch after those of the reports that could not be imported.
 	leftOut uint64
+}
+
+type windowNote struct {
+	whole bool
+	// numbers has, by version, the last epoch in which the peer was level with its partners.
+	numbers map[uint64]uint64
+	// lossesEnd is the first epoch after those whose reports some committee never handed over.
+	lossesEnd uint64
 }
 
 func (s *standing) take(m wire.Message, rosters *roster.Chain) {
@@ -36,31 +46,38 @@ func (s *standing) take(m wire.Message, rosters *roster.Chain) {
 	case signerNote:
 		s.shelved = true
 	case restored:
-		s.caughtUp = nil
+		s.caughtUp = 0
 	case caughtUp:
-		r := rosters.Version(m.Version)
-		if r != nil && r.FromEpoch <= m.Epoch && (s.caughtUp == nil || s.caughtUp.Version < r.Version) {
-			s.caughtUp = r
+		if rosters.At(m.Epoch).Version == m.Version { // It may have caught up under the next version too, ahead of time.
+			s.caughtUp = m.Epoch
 		}
 	case window:
-		s.takeWindowNote(wire.NewReader(m.Body))
+		s.window.take(wire.NewReader(m.Body))
 	}
 }
 
-func (s *standing) takeWindowNote(in *wire.Reader) {
+func (w *windowNote) take(in *wire.Reader) {
 	switch form := in.Byte(); form {
 	case wholeForm, lostForm:
-		s.whole, s.noted, s.lossesEnd = form == wholeForm, map[uint64]uint64{}, 0
+		*w = windowNote{whole: form == wholeForm, numbers: map[uint64]uint64{}}
 		for in.More() {
 			key := in.Uint64()
-			s.noted[key] = in.Uint64()
+			w.numbers[key] = in.Uint64()
 		}
 	case lossesForm:
 		for in.More() {
 			_, _, _ = in.Sized(), in.Int(), in.Int() // These name a committee.
-			s.lossesEnd = max(s.lossesEnd, after(in.Uint64()))
+			w.lossesEnd = max(w.lossesEnd, after(in.Uint64()))
 		}
 	}
+}
+
+// ownFrom returns the first epoch of which the peer has lost nothing.
+func (w windowNote) ownFrom() uint64 {
+	if lostIn, noted := w.numbers[lostInKey]; noted || w.whole {
+		return after(lostIn)
+	}
+	return plane.Never
 }
 
 // after returns the first epoch that a loss which ends in one does not touch. For 0 there was no loss.
@@ -74,32 +91,37 @@ func after(last uint64) uint64 {
 func (s *standing) lose(epoch uint64) { s.leftOut = max(s.leftOut, after(epoch)) }
 
 // statement says no more than the peer's own release would have signed for.
-func (s *standing) statement(g *genesis.Genesis) plane.Statement {
-	r := s.caughtUp
-	if r == nil || s.shelved {
-		return lostStatement
+func (s *standing) statement(g *genesis.Genesis, rosters *roster.Chain) plane.Statement {
+	reached := s.caughtUp
+	for _, r := range rosters.Versions() {
+		reached = max(reached, s.window.numbers[r.Version])
 	}
-	era, windowed := plane.Era{Version: r.Version, Own: s.leftOut}, r.WindowEpochs(g.Epoch) > 1
-	if windowed {
-		if !s.whole {
-			return lostStatement
-		}
-		era.Own = max(era.Own, after(s.noted[lostInKey]))
-		era.Past = s.lossesEnd
-	}
-	if era.Own == plane.Never {
-		return lostStatement
-	}
-	statement := plane.Statement{Lost: era.Own}
+	r := rosters.At(reached)
+	era, handedOver := plane.Era{Version: r.Version, Own: s.leftOut}, uint64(0)
 	if r.Version > 1 {
-		begun := r.FromEpoch + handover
-		if !windowed || s.noted[r.Version] == 0 { // Its partners have not given it all that they had.
-			era.Past = max(era.Past, begun)
-		}
-		era.Past = max(era.Past, era.Own)
-		// Catching up under this version gave it nothing back of what it had signed for under others.
-		statement.Lost = max(era.Own, begun)
+		handedOver = r.FromEpoch + handover
 	}
-	statement.Eras = []plane.Era{era}
+	// Catching up under this version gave a peer nothing back of what it had signed for under others.
+	statement := plane.Statement{Lost: handedOver}
+	era.Past = handedOver
+	if w := s.window; r.WindowEpochs(g.Epoch) > 1 {
+		era.Own = max(era.Own, w.ownFrom())
+		if w.numbers[pastFromKey] <= 1 {
+			statement.Lost = 0
+		}
+		if w.numbers[r.Version] >= handedOver {
+			era.Past = 0
+		}
+		era.Past, statement.Lost = max(era.Past, w.lossesEnd), max(statement.Lost, w.lossesEnd)
+		if !w.whole || s.caughtUp == 0 {
+			era.Doubt, statement.Rebooted = plane.Never, plane.Never
+		}
+	} else if s.caughtUp == 0 {
+		era.Own = plane.Never
+	}
+	if s.shelved || era.Own == plane.Never {
+		return lostStatement
+	}
+	statement.Lost, statement.Eras = max(statement.Lost, era.Own), []plane.Era{era}
 	return statement
 }
