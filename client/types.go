@@ -146,12 +146,13 @@ type Certified struct {
 type Certificate struct {
 	Standing
 	Entry
-	Network       Hex            `json:"network" doc:"The network's id."`
-	RosterVersion uint64         `json:"roster_version" doc:"The roster from which the jury was drawn."`
-	Jurors        int            `json:"jurors" doc:"The size of that jury."`
-	Voters        []uint32       `json:"voters" doc:"The ids of the jurors that signed, by rank."`
-	Update        Update         `json:"update"`
-	Stamps        []HolderReport `json:"stamps,omitempty" doc:"Those behind a listing by stamps, from the item's tally. tallyfold explain adds them, and tallyfold verify then checks their sources."`
+	Network       Hex              `json:"network" doc:"The network's id."`
+	RosterVersion uint64           `json:"roster_version" doc:"The roster from which the jury was drawn."`
+	Jurors        int              `json:"jurors" doc:"The size of that jury."`
+	Voters        []uint32         `json:"voters" doc:"The ids of the jurors that signed, by rank."`
+	Update        Update           `json:"update"`
+	InForce       *HeadCertificate `json:"in_force,omitempty" doc:"The latest head of that roster. It shows that the jury had not been replaced, if the next roster began late."`
+	Stamps        []HolderReport   `json:"stamps,omitempty" doc:"Those behind a listing by stamps, from the item's tally. tallyfold explain adds them, and tallyfold verify then checks their sources."`
 }
 
 // Update is some entries of the list, signed by a majority of a jury, or three fifths of its narrow part.

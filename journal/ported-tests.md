@@ -255,3 +255,18 @@ They are in files tagged `!streams`, and run there unchanged. A successor in `de
 
 `sim.TestAllThatIsConfirmedInALastingOverloadIsListed` is new, and runs only under `streams`. The old plane lost nothing in it, but at five times its load, with a window, it accepted 4,899 copies where the test needs 7,000.
 At five and twenty times, only 4% to 15% of the campaigns were confirmed by all five holders together, and only those are judged.
+
+## When a version came to begin by a handover
+
+See [the decision](handover.md).
+
+| test at 546f15f5 | what changed, and why |
+|---|---|
+| `wantListed` | It reads the client's view again, as it did at 32c8f12 |
+| `TestTheSmallerSideOfASplitDeniesNothingOnceAVersionMakesItTheLarger`, "two join in the cut" | It asked the smaller side to list while the five, who lack the version, deny. `TestPeersThatAreCutOffFromAVersionDenyNothingThatItsNewMajorityLists` forbids that in the same scene. It now wants `stale` for those two epochs. All three cases also want the listing within an epoch of the heal |
+| `TestAVersionThatDropsALostMajorityEndsTheDoubtAtOnce`, `TestTheRestDenySoonAfterAnExodusAndAReseed`, `TestAReportThatWasSavedWithoutAJuryOutlivesALateVersion`, `TestDroppedPeersThatRestartDenyNothingForThreeEpochs`, `TestPeersThatWereDroppedWhileCutOffDoNotVouchForEachOther`, `TestAVersionThatDropsEverySignerHidesNoLoss`; `node`'s tests that call `moveOnBy`; traces with `leave` | The version that drops the absent, or replaces lost keys, is marked as a write-off, as the authorities now mark it. Nothing else |
+| `TestMembersThatAreWrittenOffBehindACutDenyNoListing` (T27) | Its scene as it was passes, for 25 epochs and not 10, as `TestMembersThatLeaveBehindACutDenyNoListing`. With the mark of a write-off it still fails, under D37 |
+| `TestWhatAVersionCertifiedIsShownThoughItLapsedBeforeThatTookOver` | A version that has not begun certifies nothing. As `TestWhatAVersionSavedIsShownThoughItLapsedBeforeThatBegan` it waits for receipts instead, and wants the same listing |
+| `verify.TestAVeryLateVersionVoidsNoCertificateOfAJuryThatIsFewOfTheMembers` (O2), `verify.TestAReseedEndsTheOldJuriesAtOnce` (U12) | They gave `verify` the same kind of file, and wanted opposite answers. The first now has the head that nodes add, with four heads that must not do. In both the next version requires protocol 8. The second also tries an earlier epoch, and a true head |
+| `peer.TestOnlyAJuryOfTheRightTimeIsBelieved`, `rules.TestAVersionCertifiesUntilTheHandoverEnds` | The old juries' last epoch is two after the change, and not eleven. The second is `TestJuriesSitUntilTheyHaveFinishedTheirVersionsWork` |
+| `rules.TestAClosingHeadAwaitsLeaversUntilTheirEntriesHaveExpired` | A closing head now always takes its quorum, and needs no successor to be judged. `TestOnlyAHandoverHeadDoesWithoutThoseWhoAreWrittenOff` has the rule that replaces this one |

@@ -24,6 +24,7 @@ import (
 	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/home"
 	"tallyfold.org/tallyfold/internal/plaintext"
+	"tallyfold.org/tallyfold/internal/rules"
 )
 
 // portsApart leaves each node of a trial network room for its milter and its other ports.
@@ -110,6 +111,7 @@ func (o initOptions) params(hasSources bool) *genesis.Genesis {
 		g.Schemes = []string{"claim"}
 	}
 	g.TrustOnly(o.trust)
+	g.Protocol = rules.HandoverProtocol // So that verify allows no jury the time that earlier protocols did.
 	return g
 }
 

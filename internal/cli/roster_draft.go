@@ -155,6 +155,7 @@ func applyLeave(d *draft, arg string) error {
 	if err != nil {
 		return err
 	}
+	d.WritesOff = true // Nobody has asked that peer, and it may be gone.
 	return d.Leave(id)
 }
 
@@ -196,6 +197,7 @@ func applyRekey(d *draft, arg string) error {
 	if err := d.Rekey(id, c.Key, c.VoteKey); err != nil {
 		return err
 	}
+	d.WritesOff = true // The old key may be lost.
 	return d.Move(id, c.Address)
 }
 

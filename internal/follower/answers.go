@@ -57,7 +57,7 @@ func (f *Follower) Certificate(item evidence.Item) (peer.Certificate, bool) {
 	if !found || f.versions[u.Version] == nil {
 		return peer.Certificate{}, false
 	}
-	return peer.Certificate{Entry: entry, Update: u, Jury: f.versions[u.Version].panels.Of(u.Epoch, u.Jury)}, true
+	return peer.Certificate{Entry: entry, Update: u, Jury: f.versions[u.Version].panels.Of(u.Epoch, u.Jury), Head: f.feed.LastHead(u.Version)}, true
 }
 
 // Status describes the follower, with its hosts as its neighbours.

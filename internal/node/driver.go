@@ -40,6 +40,7 @@ type surroundings struct {
 	awaitsRead  func() bool          // the machine waits for a disk that gives errors
 	keepRoster  func(*roster.Roster) // for each new version
 	saveRosters func() error         // the part of that which a client must wait for
+	keepBegun   func(*atomic.Pointer[[]byte])
 	allowed     *allow.File
 	busy        *atomic.Bool // is told whether the disk should be spared
 	log         *slog.Logger
@@ -62,8 +63,10 @@ type driver struct {
 	policy   atomic.Pointer[genesis.Policy]
 	// syncBegan is nil between syncs.
 	syncBegan atomic.Pointer[clock.Time]
-	changed   broadcast
-	synced    broadcast
+	// begun is the last peer.Effects.Begun.
+	begun   atomic.Pointer[[]byte]
+	changed broadcast
+	synced  broadcast
 
 	mu        sync.Mutex
 	machine   peer.Machine
@@ -143,6 +146,10 @@ func (d *driver) perform(fx peer.Effects) {
 				d.keepRoster(r)
 			}
 		})
+	}
+	if proof := fx.Begun; proof != nil {
+		d.begun.Store(&proof)
+		d.writing.Go(func() { d.keepBegun(&d.begun) })
 	}
 	if fx.Links != nil {
 		d.relink(fx.Links)

@@ -221,6 +221,7 @@ func (tr *trial) moveOnBy(versions, rekeyed, first int) {
 			tr.must(home.WriteKey(home.NodeDir(tr.dir, i), key))
 			tr.must(os.Remove(home.KeyPath(home.NodeDir(tr.dir, i), tr.Keys[i].Public())))
 		}
+		d.WritesOff = d.Version == 2 // Nobody keeps an old key.
 		r, err := d.Roster()
 		tr.must(err)
 		r, err = tr.Sign(r)

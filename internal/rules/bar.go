@@ -72,7 +72,12 @@ func barAbove(liars int, r *roster.Roster) int {
 const lingers = Handover + Hold - 1
 
 // Bars has the Bar of each epoch. It never changes. The zero value takes every entry for popular.
-type Bars struct{ steps []barStep }
+type Bars struct {
+	steps []barStep
+	// floor is the least bar from its epoch on, until floorEnds.
+	floor     barStep
+	floorEnds uint64
+}
 
 type barStep struct {
 	fromEpoch uint64
@@ -99,6 +104,12 @@ func BarsOf(g *genesis.Genesis, versions []*roster.Roster) (b Bars) {
 	return b
 }
 
+// WentOn returns the bars if the juries of the last of some versions may have listed from one epoch until another, though later versions were due.
+func (b Bars) WentOn(g *genesis.Genesis, versions []*roster.Roster, from, until uint64) Bars {
+	b.floor, b.floorEnds = barStep{from, BarsOf(g, versions).At(until)}, until+1
+	return b
+}
+
 // KnowsBar says whether the bar of an epoch follows from the versions since one.
 func KnowsBar(oldest *roster.Roster, epoch uint64) bool {
 	return oldest.Version == 1 || oldest.FromEpoch+lingers <= epoch
@@ -120,9 +131,13 @@ func (b Bars) Known(e Entry) bool {
 
 // At returns the bar for what is counted in an epoch.
 func (b Bars) At(countedIn uint64) int {
+	least := 0
+	if b.floor.fromEpoch <= countedIn && countedIn < b.floorEnds {
+		least = b.floor.bar
+	}
 	for _, step := range slices.Backward(b.steps) {
 		if step.fromEpoch <= countedIn {
-			return step.bar
+			return max(least, step.bar)
 		}
 	}
 	return 0

@@ -40,8 +40,11 @@ func TestWhatEachKindOfHeadTakes(t *testing.T) {
 		{rules.FirmHead, 11, 1, true},
 		{rules.FirmHead, 10, 10, false},
 		{rules.FirmHead, 0, 21, true},
-		{rules.ClosingHead, 21, 0, false}, // There is no next version.
-		{rules.ClosingHead + 1, 21, 0, false},
+		{rules.ClosingHead, 11, 1, true},
+		{rules.ClosingHead, 11, 0, false},
+		{rules.HandoverHead, 0, 11, true},
+		{rules.HandoverHead, 10, 0, false},
+		{rules.HandoverHead + 1, 21, 0, false},
 	} {
 		head := n.Head(tc.kind, rulestest.Start)
 		if got := verifies(n, head.With(n.HeadVotes(head, ids[:tc.sound], ids[tc.sound:][:tc.unsound]))); got != tc.valid {
@@ -81,21 +84,34 @@ func TestACertificateSignsWhoIsSound(t *testing.T) {
 	}
 }
 
-// Five of nine leave in epoch 4.
-func TestAClosingHeadAwaitsLeaversUntilTheirEntriesHaveExpired(t *testing.T) {
+// Two of nine leave in epoch 4.
+func TestOnlyAHandoverHeadDoesWithoutThoseWhoAreWrittenOff(t *testing.T) {
 	n := rulestest.New(9)
 	ids := n.Roster.IDs()
-	n.Later = []*roster.Roster{n.Next(4, func(d *roster.Draft) {
-		for _, id := range ids[4:] {
-			rulestest.Must(0, d.Leave(id))
-		}
-	}).Roster}
-	for epoch, valid := range map[uint64]bool{4: false, 6: false, 7: true} {
-		for _, kind := range []int{rules.ClosingHead, rules.FirmHead} {
-			head := n.Head(kind, n.Genesis.StartOf(epoch))
-			if got := verifies(n, head.With(n.HeadVotes(head, ids[:4], nil))); got != (valid && kind == rules.ClosingHead) {
-				t.Errorf("the stayers' %s head of epoch %d: valid is %v", rules.HeadKinds[kind], epoch, got)
+	for _, tc := range []struct {
+		writesOff bool
+		kind      int
+		epoch     uint64
+		signers   []roster.ID
+		valid     bool
+	}{
+		{true, rules.HandoverHead, 4, ids[:3], true},
+		{true, rules.HandoverHead, 4, ids[5:], false},
+		{true, rules.HandoverHead, 3, ids[:4], false},
+		{false, rules.HandoverHead, 40, ids[:4], false},
+		{true, rules.BareHead, 40, ids[:4], false},
+		{true, rules.FirmHead, 40, ids[:4], false},
+		{true, rules.ClosingHead, 40, ids[:4], false},
+	} {
+		n.Later = []*roster.Roster{n.Next(4, func(d *roster.Draft) {
+			d.WritesOff = tc.writesOff
+			for _, id := range ids[7:] {
+				rulestest.Must(0, d.Leave(id))
 			}
+		}).Roster}
+		head := n.Head(tc.kind, n.Genesis.StartOf(tc.epoch))
+		if got := verifies(n, head.With(n.HeadVotes(head, tc.signers, nil))); got != tc.valid {
+			t.Errorf("%+v: valid is %v", tc, got)
 		}
 	}
 }

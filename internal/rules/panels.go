@@ -58,26 +58,12 @@ func (ps *Panels) Expire(before uint64) {
 	maps.DeleteFunc(ps.witnesses, func(epoch uint64, _ *Jury) bool { return epoch < before })
 }
 
-// Certifies is MayCertify by a chain of rosters. It is false of a version that the chain lacks.
-func Certifies(rosters *roster.Chain, period wire.Period) bool {
-	var successorFrom uint64
-	if next := rosters.Version(period.Version + 1); next != nil {
-		successorFrom = next.FromEpoch
-	}
-	r := rosters.Version(period.Version)
-	return r != nil && MayCertify(period.Epoch, r.FromEpoch, successorFrom)
-}
-
-// NeedsClosing says whether the version before one may have listed something that has not expired by an epoch.
-func NeedsClosing(next *roster.Roster, epoch uint64) bool {
-	return next.Version > 1 && epoch < next.FromEpoch+Handover+Retain
-}
-
-// MaySign says whether a period can have updates of some Jury, or kind of head. Closing heads last longest: for as long as one is needed.
-func MaySign(rosters *roster.Chain, period wire.Period, jury int) bool {
+// MayCertify says whether a period's juries may sign, given the epoch of their version's last bare or firm head. They finish their work
+// for Window epochs after the next version is due, or after that head if it is later. It is false of a version that the chain lacks.
+func MayCertify(rosters *roster.Chain, period wire.Period, lastHeadIn uint64) bool {
 	r, next := rosters.Version(period.Version), rosters.Version(period.Version+1)
-	if jury != ClosingHead || r == nil || next == nil {
-		return Certifies(rosters, period)
+	if r == nil || period.Epoch < r.FromEpoch {
+		return false
 	}
-	return period.Epoch >= r.FromEpoch && NeedsClosing(next, period.Epoch)
+	return next == nil || period.Epoch <= max(next.FromEpoch, lastHeadIn)+Window
 }

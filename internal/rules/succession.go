@@ -101,11 +101,16 @@ func (v *Version) joinedIn(id roster.ID) *roster.Roster {
 	return nil
 }
 
+// takesLater says whether this version takes the claims of a date that are under a later version's keys.
+func (v *Version) takesLater(dated uint64, later *roster.Roster) bool {
+	return later.FromEpoch <= dated && dated < v.Later[0].FromEpoch+Handover
+}
+
 // NewcomersKey says whether this version takes an epoch's claims from a peer that is new in a later one, and returns the key that signs them.
-// It does so while it may certify. If any version in between draws, its own claims cannot be handed over, and only it can count them together.
+// If any version in between draws, its own claims cannot be handed over, and only it can count them together.
 func (v *Version) NewcomersKey(holder roster.ID, epoch uint64) (key sig.PublicKey, takes bool) {
 	joined := v.joinedIn(holder)
-	if joined == nil || !MayCertify(epoch, joined.FromEpoch, v.Later[0].FromEpoch) {
+	if joined == nil || !v.takesLater(epoch, joined) {
 		return key, false
 	}
 	return joined.Key(holder)
@@ -136,7 +141,7 @@ func (v *Version) laterKey(s Signing) (key sig.PublicKey, takes bool) {
 	later := v.Later[s.keyAhead()-1]
 	first, _ := v.firstKey(s)
 	key, takes = later.Key(s.Holder)
-	return key, takes && key != first && MayCertify(s.Dated, later.FromEpoch, v.Later[0].FromEpoch)
+	return key, takes && key != first && v.takesLater(s.Dated, later)
 }
 
 // AwaitsSuccessor says whether some reports cannot be judged without a roster that is not yet known. Their sender may have that, and be honest.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -100,10 +101,16 @@ func TestTheFormOfAProposal(t *testing.T) {
 	}
 }
 
-func TestAVersionCertifiesUntilTheHandoverEnds(t *testing.T) {
-	for epoch, want := range map[uint64]bool{4: false, 5: true, 8 + rules.Handover: true, 9 + rules.Handover: false} {
-		if rules.MayCertify(epoch, 5, 9) != want || rules.MayCertify(epoch, 5, 0) != (epoch >= 5) {
-			t.Errorf("the wrong answer for epoch %d", epoch)
+// Versions 2 and 3 are due in epochs 5 and 9.
+func TestJuriesSitUntilTheyHaveFinishedTheirVersionsWork(t *testing.T) {
+	second := small.Next(5)
+	chain := rulestest.Must(roster.NewChain(small.Genesis, small.Network, small.Roster, second.Roster, second.Next(9).Roster))
+	for _, tc := range []struct {
+		version, epoch, lastHeadIn uint64
+		want                       bool
+	}{{2, 4, 8, false}, {2, 5, 0, true}, {2, 11, 8, true}, {2, 12, 8, false}, {2, 42, 40, true}, {2, 43, 40, false}, {3, 99, 0, true}, {4, 99, 99, false}} {
+		if rules.MayCertify(chain, wire.Period{Version: tc.version, Epoch: tc.epoch}, tc.lastHeadIn) != tc.want {
+			t.Errorf("the wrong answer for %+v", tc)
 		}
 	}
 }

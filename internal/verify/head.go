@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/answer"
@@ -21,8 +23,7 @@ func (v Verifier) head(c client.HeadCertificate) (string, error) {
 func (v Verifier) witnessed(c client.HeadCertificate) (head rules.Update, words string, err error) {
 	made := time.UnixMilli(c.Head.TimeMS)
 	period := wire.Period{Version: c.Head.RosterVersion, Epoch: v.genesis.EpochAt(made)}
-	voters := v.headVoters(period, c)
-	version, err := v.certifying(c.Network, period, voters)
+	version, err := v.certifying(c.Network, period)
 	if err != nil {
 		return head, "", err
 	}
@@ -30,17 +31,14 @@ func (v Verifier) witnessed(c client.HeadCertificate) (head rules.Update, words 
 	if err != nil || !proposal.IsHead() {
 		return head, "", errors.New("its proposal is not that of a head")
 	}
-	if next := v.rosters.Version(period.Version + 1); next != nil {
-		version.Later = []*roster.Roster{next}
-		if proposal.Jury != rules.ClosingHead && period.Epoch >= next.FromEpoch && !v.hasHonestVoter(version, period.Epoch, voters) {
-			return head, "", fmt.Errorf("roster %d had replaced its witnesses by epoch %d", next.Version, period.Epoch)
-		}
-	}
 	head = proposal.With(rules.Votes{
 		Sound:   rules.Certificate{Signers: c.Sound.Signers, Signature: c.Sound.Signature},
 		Unsound: rules.Certificate{Signers: c.Unsound.Signers, Signature: c.Unsound.Signature},
 	})
 	witnesses := version.Witnesses(period.Epoch)
+	if err := v.checkNotReplaced(version, witnesses, head); err != nil {
+		return head, "", err
+	}
 	verified, err := version.VerifyUpdate(witnesses, head)
 	if err != nil {
 		return head, "", err
@@ -53,15 +51,21 @@ func (v Verifier) witnessed(c client.HeadCertificate) (head rules.Update, words 
 		c.Head.Votes, len(witnesses.Jurors), head.Certificate.Count()), nil
 }
 
-// headVoters returns the witnesses that a certificate names, or none if its version is unknown. It checks no signature.
-func (v Verifier) headVoters(period wire.Period, c client.HeadCertificate) (voters []uint32) {
-	version, err := v.under(period.Version)
-	if err != nil {
+// checkNotReplaced refuses a head from when a later version was due, unless an honest witness must have signed it. None does once that has begun.
+func (v Verifier) checkNotReplaced(version *rules.Version, witnesses *rules.Jury, head rules.Update) error {
+	next, signers := v.rosters.Version(head.Version+1), head.Votes().All()
+	if next == nil || head.Epoch < next.FromEpoch {
 		return nil
 	}
-	votes := rules.Votes{Sound: rules.Certificate{Signers: c.Sound.Signers}, Unsound: rules.Certificate{Signers: c.Unsound.Signers}}
-	for _, id := range votes.All().Voters(version.Witnesses(period.Epoch)) {
-		voters = append(voters, uint32(id))
+	governing, known := v.governing(head.Epoch)
+	voters := lo.Map(signers.Voters(witnesses), func(id roster.ID, _ int) uint32 { return uint32(id) })
+	switch {
+	case known && version.SignedByMembers(witnesses, signers, governing), v.hasHonestVoter(version, head.Epoch, voters):
+		return nil
+	case !v.sits(head.Period, 0):
+		return errCannotSign(head.Period)
+	case head.Jury != rules.ClosingHead:
+		return fmt.Errorf("roster %d had replaced its witnesses by epoch %d", next.Version, head.Epoch)
 	}
-	return voters
+	return nil
 }

@@ -8,7 +8,6 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/answer"
@@ -84,14 +83,35 @@ func TestAThirdOfTheMembersCannotSignAsARetiredJury(t *testing.T) {
 	}
 }
 
+// Version 2 is due in epoch 2, and reaches the members only after epoch 15. Their last head under version 1 shows that.
 func TestAVeryLateVersionVoidsNoCertificateOfAJuryThatIsFewOfTheMembers(t *testing.T) {
-	if knownbug.Open(t, "O2", `cannot sign for epoch 15`) {
-		return
-	}
 	w, _ := versions()
-	if err := verifyOverdue(w); err != nil {
-		t.Error(err)
+	second := w.Next(2, beginByHandover(w))
+	for name, tc := range map[string]struct {
+		head  client.HeadCertificate
+		valid bool
+	}{
+		"a head of its epoch":    {head(w, 15, 23, 0), true},
+		"one of two before":      {head(w, 13, 23, 0), true},
+		"one of three before":    {head(w, 12, 23, 0), false},
+		"one with too few votes": {head(w, 15, 19, 0), false},
+		"the next version's":     {head(second, 15, 23, 0), false},
+	} {
+		file := certificate(w, 15, 8)
+		file.InForce = &tc.head
+		if _, err := verifyUnder(file, w, second); (err == nil) != tc.valid {
+			t.Errorf("with %s: %v", name, err)
+		}
 	}
+}
+
+func beginByHandover(w *rulestest.Network) func(*roster.Draft) {
+	return func(d *roster.Draft) { d.ChangePolicy(w.Genesis).Protocol = rules.HandoverProtocol }
+}
+
+func verifyUnder(file client.Certificate, first, second *rulestest.Network) (string, error) {
+	chain := rulestest.Must(roster.NewChain(first.Genesis, first.Network, first.Roster, second.Roster))
+	return verify.New(first.Genesis, chain, first.Genesis.StartOf(1000)).File(rulestest.Must(json.Marshal(file)))
 }
 
 // Version 2 begins in epoch 2, and reaches the members only after epoch 15.
@@ -106,9 +126,14 @@ func verifyOverdue(w *rulestest.Network, changes ...func(*roster.Draft)) error {
 
 // Version 2 reached every member in time. Whoever has bought eight of the forty has them sign as a jury of version 1.
 func TestAReseedEndsTheOldJuriesAtOnce(t *testing.T) {
-	if knownbug.Open(t, "U12", `jurors of epoch 15 signed that`) {
-		return
-	}
 	first, _ := versions()
-	expect(t, "a forgery", certificate(first, secondFrom+5, 8), "cannot sign for epoch")
+	second, last := first.Next(secondFrom, beginByHandover(first)), head(first, secondFrom-1, 23, 0)
+	for _, epoch := range []uint64{secondFrom + rules.Window + 1, secondFrom + 5} {
+		forgery := certificate(first, epoch, 8)
+		for _, forgery.InForce = range []*client.HeadCertificate{nil, &last} {
+			if got, err := verifyUnder(forgery, first, second); err == nil || !strings.Contains(err.Error(), "cannot sign for epoch") {
+				t.Errorf("a forgery of epoch %d: got %q and %v", epoch, got, err)
+			}
+		}
+	}
 }

@@ -9,6 +9,6 @@
 **Fix.** Only a shown entry ends a debt, or makes a late proof a repeat. While one is held, the debt just waits.
 Peers can differ on whether an entry was shown before it lapsed. So one that lapses while held leaves a note with no count, and no juror holds pulses back for that item.
 
-**Test.** `TestWhatAVersionCertifiedIsShownThoughItLapsedBeforeThatTookOver` (internal/lab/ambush).
+**Test.** `TestWhatAVersionCertifiedIsShownThoughItLapsedBeforeThatTookOver` (internal/lab/ambush). Since [the handover](../handover.md) it is `TestWhatAVersionSavedIsShownThoughItLapsedBeforeThatBegan`.
 
 **Cost.** While such a cut lasts, its items are certified again each time that they lapse.

@@ -14,3 +14,5 @@ An entry that lapses while held still goes to the new side's memory. It is true,
 **Tests.** `TestASplitOverAVersionProlongsNoListingThatTheOldSideDenies`. Expected to fail: `TestANewMajorityFlagsThoughMostOldMembersAreDown`, `TestMembersThatAreWrittenOffBehindACutDenyNoListing` and `TestASplitOverAVersionThatLastsSixteenEpochsBringsNoDenial`.
 
 **Cost.** Y63 is a cost of the lease.
+
+**Since then.** [The handover](../handover.md) has closed T27. Y63 now lasts until a write-off, and the write-off's case is part of D37.

@@ -29,7 +29,7 @@ func (b *Base) countAs(release roster.Choices, bundle []byte) (*Outcome, error) 
 		return nil, err
 	}
 	draft := outcome.Draft.Amend()
-	draft.Outgrown = nil
+	draft.Outgrown, draft.WritesOff = nil, false
 	outcome.Draft, err = draft.Roster()
 	return outcome, err
 }

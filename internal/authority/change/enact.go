@@ -28,6 +28,13 @@ func (b *Base) keepingMost(changes []Change) []Change {
 	return slices.DeleteFunc(changes, func(c Change) bool { return c.Kind == Leave })
 }
 
+// writesOff says whether the version must be able to begin without those whom it removes. Members that have asked to
+// leave still run, and hand over. But if they are half, and stop too soon, nobody is left whose drop could revive the network.
+func (b *Base) writesOff(made []Change) bool {
+	unasked := slices.ContainsFunc(made, func(c Change) bool { return c.Kind == Drop || c.Kind == Expel })
+	return unasked || 2*lo.CountBy(made, removes) >= b.Roster.Len()
+}
+
 // enact makes each change that fits, and at most one for each peer. It fails if no sizes suit the result.
 func (b *Base) enact(changes []Change) (*Outcome, error) {
 	e := enactment{
@@ -41,6 +48,7 @@ func (b *Base) enact(changes []Change) (*Outcome, error) {
 		}
 	}
 	e.draft.LeaveAll(e.gone)
+	e.draft.WritesOff = b.writesOff(made)
 	resized, err := e.changeSizes(changes)
 	if err != nil {
 		return nil, err

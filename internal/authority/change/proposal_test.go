@@ -114,3 +114,28 @@ func TestNoKeyIsReplacedOfflineWhereClaimsAreSampled(t *testing.T) {
 		}
 	}
 }
+
+func TestAVersionWritesOffThoseWhomNobodyCanWaitFor(t *testing.T) {
+	w := authoritytest.New(t, 1, 10)
+	for name, tc := range map[string]struct {
+		kind      change.Kind
+		peers     int
+		writesOff bool
+	}{"a drop": {change.Drop, 1, true}, "an expulsion": {change.Expel, 1, true}, "four leave": {change.Leave, 4, false}, "half leave": {change.Leave, 5, true}} {
+		var ballot change.Ballot
+		for _, m := range w.Roster.Members()[:tc.peers] {
+			c := change.Change{Kind: tc.kind, Key: m.Key}
+			if tc.kind == change.Drop {
+				c.Address = m.Address
+			}
+			ballot.Changes = append(ballot.Changes, c)
+		}
+		outcome, err := w.Count(change.Bundle([]change.Ballot{w.Sign(w.Authorities[0], ballot)}))
+		authoritytest.Check(t, err)
+		sent, err := w.Roster.Apply(outcome.Draft.Difference(w.Roster))
+		authoritytest.Check(t, err)
+		if sent.Len() != 10-tc.peers || sent.WritesOff != tc.writesOff || sent.Next(99).WritesOff {
+			t.Errorf("%s: %d peers are left, and it writes off: %v", name, sent.Len(), sent.WritesOff)
+		}
+	}
+}

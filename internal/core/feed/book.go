@@ -6,18 +6,11 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/store"
-	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
 // Book is what a witness reads of the ledger, in order to propose heads and vote on them.
-type Book struct {
-	*Feed
-	// Rosters says what may be signed. A late version can end that.
-	Rosters *roster.Chain
-}
-
-func (b Book) valid(r *record) bool { return rules.MaySign(b.Rosters, r.name.Period, r.jury) }
+type Book struct{ *Feed }
 
 // Stores says whether the disk has all that the next head may have to cover. A witness goes on voting while it is less far behind than that.
 func (b Book) Stores() bool {
@@ -33,12 +26,12 @@ func (b Book) due(r *record, epoch uint64, since time.Duration) bool {
 	if r.namer != nil && r.namer.trusted {
 		since += params.OweAfter - params.NameAfter
 	}
-	return r.since <= since && r.name.Epoch <= epoch && r.name.Epoch+rules.Retain >= epoch && b.valid(r)
+	return r.since <= since && r.name.Epoch <= epoch && r.name.Epoch+rules.Retain >= epoch
 }
 
 // Names returns what a head must name: a parent, and all that has been owed since some time.
 func (b Book) Names(since time.Duration, epoch uint64) (names []rules.Name) {
-	if parent := newest(b.parents, epoch, b.confirms); parent != nil && b.valid(parent) {
+	if parent := newest(b.parents, epoch, b.confirms); parent != nil {
 		names = append(names, parent.name)
 	}
 	owed := b.coverAnew(names)
@@ -61,7 +54,7 @@ func (b Book) Names(since time.Duration, epoch uint64) (names []rules.Name) {
 
 // Holds says whether all that a head names is here, synced and whole.
 func (b Book) Holds(head rules.Proposal) bool {
-	return !slices.ContainsFunc(head.Names, func(n rules.Name) bool { return !b.records[n].whole() || !b.valid(b.records[n]) })
+	return !slices.ContainsFunc(head.Names, func(n rules.Name) bool { return !b.records[n].whole() })
 }
 
 // Approve says whether a head which Holds covers all that has been owed since some time, and so deserves a vote.

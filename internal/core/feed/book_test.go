@@ -28,7 +28,7 @@ type desk struct {
 
 func newDesk() *desk {
 	disk, always := store.New(&rulestest.Log{}), func(wire.Period) bool { return true }
-	book := feed.Book{Feed: feed.New(disk, feed.Owner{Genesis: few.Genesis, Wants: always}), Rosters: rulestest.Must(roster.NewChain(few.Genesis, few.Network, few.Roster))}
+	book := feed.Book{Feed: feed.New(disk, feed.Owner{Genesis: few.Genesis, Rosters: chainOf(few), Wants: always})}
 	return &desk{Book: book, disk: disk, now: role.Moment{Time: clock.Time{Wall: few.Genesis.Start}, Epoch: 1}}
 }
 
@@ -116,4 +116,8 @@ func BenchmarkApprove(b *testing.B) {
 			}
 		})
 	}
+}
+
+func chainOf(n *rulestest.Network) *roster.Chain {
+	return rulestest.Must(roster.NewChain(n.Genesis, n.Network, n.Roster))
 }

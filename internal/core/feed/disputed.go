@@ -1,7 +1,7 @@
 package feed
 
-// This file is for updates that owe their majority to keys which had left the roster by their epoch. Honest
-// jurors make such while a version spreads late, and former members can make them up.
+// This file is for updates that owe their majority to keys which had left the roster by their epoch, or whose juries had
+// retired. Honest jurors make such while a version spreads late, and whoever has since got those keys can make them up.
 //
 // Invariant: a disputed update is listed only if a whole head that is not disputed leads to it.
 // Until then its items are in doubt, so the peer neither affirms a forgery nor denies a listing.
@@ -38,16 +38,14 @@ type disputes struct {
 	notedBytes int
 }
 
-// DisputedBy returns a Feed.Disputed. It says whether a true certificate owes its majority to keys that had left the roster
-// by its epoch, or is too late for its version.
-func DisputedBy(rosters *roster.Chain, panels func(*roster.Roster) *rules.Panels) func(wire.Period, int, []byte) bool {
-	return func(p wire.Period, jury int, signers []byte) bool {
-		own, governing := rosters.Version(p.Version), rosters.At(p.Epoch)
-		if own == nil || governing.Version <= p.Version {
-			return false
-		}
-		return !rules.Certifies(rosters, p) || !panels(own).SignedByMembers(p.Epoch, jury, signers, governing)
+// Disputed says whether a true certificate owes its majority to keys that had left the roster by its epoch, or is a retired jury's.
+func (f *Feed) Disputed(p wire.Period, jury int, signers []byte) bool {
+	if !f.superseded(p) {
+		return false
 	}
+	rosters := f.owner.Rosters
+	retired := jury < rules.BareHead && !f.MayCertify(p)
+	return retired || !f.owner.Panels(rosters.Version(p.Version)).SignedByMembers(p.Epoch, jury, signers, rosters.At(p.Epoch))
 }
 
 // Disputes says whether an update is disputed, and no head has asked for it. A closing head is an anchor all the same:
@@ -130,9 +128,6 @@ func (f *Feed) Seconded(u rules.Update, name rules.Name, rank int) bool {
 
 func (f *Feed) inDispute(r *record) bool { return f.Disputed(r.name.Period, r.jury, r.signers) }
 
-// superseded says whether a later version governs a period's epoch. Only then can one of its updates be disputed.
-func (f *Feed) superseded(p wire.Period, jury int) bool { return f.Disputed(p, jury, nil) }
-
 // confirms says whether a record is a head on whose word a disputed update is listed.
 func (f *Feed) confirms(r *record) bool {
 	return r.isHead() && r.whole() && r.signers != nil && !f.inDispute(r)
@@ -158,7 +153,7 @@ func (f *Feed) confirm(head *record) {
 	for _, name := range slices.SortedFunc(maps.Keys(f.unlisted), compareNames) {
 		if r := f.records[name]; r != nil && r.visited == f.visit {
 			f.hold(name.Period, f.unlisted[name])
-			f.sow(head, r, f.unlisted[name])
+			f.sow(r, f.unlisted[name])
 			delete(f.unlisted, name)
 		}
 	}
@@ -166,6 +161,7 @@ func (f *Feed) confirm(head *record) {
 
 // Review is for when a roster version has come. It takes off the list what that disputes. If there is any, it reads the log, and so is slow.
 func (f *Feed) Review() {
+	f.setBars()
 	f.visit++
 	var listed []*record
 	for _, name := range slices.SortedFunc(maps.Keys(f.records), compareNames) {

@@ -35,7 +35,7 @@ func TestTranscripts(t *testing.T) {
 }
 
 func (s *stage) Start() {
-	s.Feed = feed.New(s.Disk, feed.Owner{Genesis: network.Genesis, Wants: func(wire.Period) bool { return true }})
+	s.Feed = feed.New(s.Disk, feed.Owner{Genesis: network.Genesis, Rosters: chainOf(network), Wants: func(wire.Period) bool { return true }})
 }
 
 func (s *stage) Tick() []string                       { return nil }

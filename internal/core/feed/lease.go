@@ -12,7 +12,6 @@ import (
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -22,9 +21,9 @@ const HeldNote = wire.Vote
 
 // leases has the entries that heads name, until they are shown.
 type leases struct {
-	// unled has those of versions that have yet to take over, and crops the rest.
-	unled, crops []crop
-	// led is the latest version that has taken over.
+	// sown has those of the head that is being taken, and crops the rest.
+	sown, crops []crop
+	// led is the latest version that has had a head.
 	led uint64
 	// listing has the latest version and epoch in which an update had entries.
 	listing wire.Period
@@ -34,9 +33,8 @@ type leases struct {
 type crop struct {
 	update  *record
 	entries []rules.Entry
-	// version is that of the head which names it, and named the earliest date of one that began its lease.
-	version uint64
-	named   time.Time
+	// named is the earliest date of a head that began its lease.
+	named time.Time
 	// due is when that ends by the monotonic clock, which no lying proposer can backdate. A peer that
 	// catches up has only the dates. All wait for those too, so nothing that was shown is held again after a start.
 	due time.Duration
@@ -59,15 +57,15 @@ func (f *Feed) limitProlonging() {
 	f.List.ProlongFrom(lo.Ternary(f.listing.Version <= f.led, rules.Before(f.listing.Epoch, rules.Retain)+1, math.MaxUint64))
 }
 
-// sow takes an update's entries, and the first whole head that names it.
-func (f *Feed) sow(head, update *record, entries []rules.Entry) {
+// sow takes an update's entries, when a whole head first names it.
+func (f *Feed) sow(update *record, entries []rules.Entry) {
 	f.List.Settle(entries...)
-	f.unled = append(f.unled, crop{update: update, entries: entries, version: head.name.Version})
+	f.sown = append(f.sown, crop{update: update, entries: entries})
 }
 
 // startLeases takes a whole head, after all that it names.
 func (f *Feed) startLeases(head *record, since time.Duration) {
-	f.noteLead(head)
+	f.led = max(f.led, head.name.Version, head.anchors())
 	f.limitProlonging()
 	end := since
 	if head.prompt && f.Standing.Stale(f.Standing.judgedAt) == "" {
@@ -76,13 +74,11 @@ func (f *Feed) startLeases(head *record, since time.Duration) {
 		}
 		end += f.lease()
 	}
-	f.unled = slices.DeleteFunc(f.unled, func(c crop) bool {
-		if c.version <= f.led {
-			c.named, c.due = head.time, end
-			f.crops = append(f.crops, c)
-		}
-		return c.version <= f.led
-	})
+	for _, c := range f.sown {
+		c.named, c.due = head.time, end
+		f.crops = append(f.crops, c)
+	}
+	f.sown = nil
 	for i, c := range f.crops { // Heads form no chain, so they can come in any order.
 		if head.time.Before(c.named) && head.time.After(c.named.Add(-params.Fresh)) && slices.Contains(head.names, c.update.name) {
 			f.crops[i].named = head.time
@@ -102,39 +98,6 @@ func (f *Feed) prolongLeases(head *record, came time.Duration) {
 		if len(owed) > 0 && c.update.place >= owed[0].place && c.update.visited != f.visit {
 			f.crops[i].due = max(c.due, came+f.lease())
 		}
-	}
-}
-
-// noteLead takes a whole head. Until a version has taken over, most members of the one before may be denying behind a cut.
-func (f *Feed) noteLead(head *record) {
-	switch {
-	case head.signers == nil && !head.trusted:
-	case head.jury != rules.BareHead:
-		f.led = max(f.led, head.name.Version, head.anchors())
-	case head.name.Version > f.led && (f.heads.of(head.name.Version).anchoredIn != 0 || f.TakesOver(head.name.Period, head.signers, f.led)):
-		f.led = head.name.Version
-	}
-}
-
-// TakingOverBy returns a Feed's TakesOver, for the owner of some rosters.
-func TakingOverBy(rosters *roster.Chain, panels func(*roster.Roster) *rules.Panels) func(wire.Period, []byte, uint64) bool {
-	return func(p wire.Period, signers []byte, led uint64) bool {
-		own := rosters.Version(p.Version)
-		if own == nil {
-			return true
-		}
-		witnesses := panels(own).Witnesses(p.Epoch)
-		voters := rules.Certificate{Signers: signers}.Voters(witnesses)
-		for r := own; r.Version > led && rules.NeedsClosing(r, p.Epoch); {
-			if r = rosters.Version(r.Version - 1); r == nil {
-				return false
-			}
-			stayed := lo.CountBy(voters, func(id roster.ID) bool { return id < r.NextID })
-			if 2*stayed*own.Len() < r.Len()*len(witnesses.Jurors) { // The witnesses of a large network are a sample of it.
-				return false
-			}
-		}
-		return true
 	}
 }
 

@@ -56,7 +56,7 @@ func (f *Feed) noteParent(head *record) {
 }
 
 // sum returns a whole head's past, the updates that it adds to its parent's, and the summaries that join those.
-// A closing head has no past: where a version drops most witnesses, any one signer can make one.
+// A closing head has no past: former members can make one.
 func (f *Feed) sum(head rules.Proposal) (past []rules.Ref, added []*record, made []rules.Summary) {
 	if head.Jury == rules.ClosingHead {
 		return nil, nil, nil
@@ -147,7 +147,7 @@ func (b Book) Continues(since time.Duration, head rules.Proposal) bool {
 		since = math.MaxInt64
 	}
 	owed := newest(b.parents, head.Epoch, func(r *record) bool {
-		return b.due(r, head.Epoch, since) && !b.superseded(r.name.Period, r.jury)
+		return b.due(r, head.Epoch, since) && !b.superseded(r.name.Period)
 	})
 	if owed != nil && (parent == nil || parent.time.Before(owed.time)) {
 		return false

@@ -9,7 +9,6 @@ import (
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/core/store"
-	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -18,7 +17,7 @@ import (
 // The only head came as its epoch ended. In a short epoch, every head is as new as that.
 func TestNoWitnessThatHoldsAParentVotesForABreak(t *testing.T) {
 	disk, always := store.New(&rulestest.Log{}), func(wire.Period) bool { return true }
-	book := feed.Book{Feed: feed.New(disk, feed.Owner{Genesis: network.Genesis, Wants: always}), Rosters: rulestest.Must(roster.NewChain(network.Genesis, network.Network, network.Roster))}
+	book := feed.Book{Feed: feed.New(disk, feed.Owner{Genesis: network.Genesis, Rosters: chainOf(network), Wants: always})}
 	came := role.Moment{Time: clock.Time{Wall: network.Genesis.StartOf(2).Add(-params.Tick), Mono: time.Minute}, Epoch: 1}
 	parent := network.Head(rules.FirmHead, came.Wall)
 	parent.Past = book.Past(parent)

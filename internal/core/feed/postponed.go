@@ -47,7 +47,7 @@ func (f *Feed) Postpone(now role.Moment, from roster.ID, m wire.Message, u rules
 			f.enterPostponed(name, since, trusted)
 		}
 		return true
-	case !trusted || f.superseded(u.Period, u.Jury):
+	case !trusted || f.superseded(u.Period):
 		return false
 	}
 	_, logged := f.disk.Append(wire.Message{Kind: HashedNote, Period: m.Period, Body: m.Body})

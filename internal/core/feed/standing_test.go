@@ -21,7 +21,7 @@ import (
 // A peer is outvoted while it has firm heads, so that no other doubt covers the end of that one.
 func TestAPeerThatWasOutvotedDeniesNothingThatItHasYetToSync(t *testing.T) {
 	disk := store.New(&rulestest.Log{})
-	f := feed.New(disk, feed.Owner{Genesis: network.Genesis, Wants: func(wire.Period) bool { return true }})
+	f := feed.New(disk, feed.Owner{Genesis: network.Genesis, Rosters: chainOf(network), Wants: func(wire.Period) bool { return true }})
 	f.StartsSound = true
 	now := role.Moment{Time: clock.Time{Wall: network.Genesis.Start}, Epoch: 1}
 	neighbours := []roster.ID{1, 2, 3, 4}
@@ -77,7 +77,7 @@ func TestEachCauseOfStalenessHasItsOwnWords(t *testing.T) {
 func TestAPeerDoesNotBeginWithAnEarlierEpochThanItsNeighbours(t *testing.T) {
 	for theirs, want := range map[uint64]uint64{1: 1, 2: 0} {
 		disk := store.New(&rulestest.Log{})
-		f := feed.New(disk, feed.Owner{Genesis: network.Genesis, Wants: func(wire.Period) bool { return true }})
+		f := feed.New(disk, feed.Owner{Genesis: network.Genesis, Rosters: chainOf(network), Wants: func(wire.Period) bool { return true }})
 		now := role.Moment{Time: clock.Time{Wall: network.Genesis.Start}.Add(params.Fresh), Epoch: 1}
 		f.Take(now, network.Update(network.Head(rules.FirmHead, now.Wall)), juries)
 		disk.StartSync(now.Mono)

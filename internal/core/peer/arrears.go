@@ -124,7 +124,7 @@ func (p *Peer) firstOwed(later uint64) uint64 {
 
 // renewArrears renews as many as the links, the pace and the receipts of earlier ones allow.
 func (p *Peer) renewArrears() {
-	t := p.inForce()
+	t := p.due()
 	report, waits := p.late.Front()
 	if !waits || !t.seated() || !p.now.Connected || p.now.ClockIsWrong || p.now.Epoch > p.present()+keptEpochs {
 		return

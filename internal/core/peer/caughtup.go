@@ -88,7 +88,7 @@ func (p *Peer) judgeFounder(t *term) {
 	}
 	m.settled = m.settled || t.member.Batches.Complete && (t.keeper == nil || t.keeper.CaughtUp())
 	switch m.founder = 0; {
-	case m.settled || p.inForce().version() > 1:
+	case m.settled || p.due().version() > 1:
 	case p.cfg.FirstStart && p.current && !m.apartAt.After(p.memory.workedAt.Add(clock.Skew)):
 		m.founder = role.InTime
 	case p.cfg.FirstStart:

@@ -67,7 +67,7 @@ func (p *Peer) certify() {
 	together := verifyTogether(gathered)
 	for _, u := range gathered {
 		verified, checked := together[u.name]
-		if delete(together, u.name); p.banned(u.in) || p.feed.Updates.Has(u.Period, u.name) || !rules.MaySign(p.rosters, u.Period, u.Jury) {
+		if delete(together, u.name); p.banned(u.in) || p.feed.Updates.Has(u.Period, u.name) || !p.feed.MayHaveUpdates(u.Period) {
 			p.prune(u.in.from.Link, u.Update)
 			continue
 		}

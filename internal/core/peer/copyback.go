@@ -18,7 +18,7 @@ import (
 // copyBack sends earlier versions the claims of the first epochs of the one in force, if their committees have
 // some that they cannot hand over. Then only they can have all of an epoch's together. They are asked for no receipt.
 func (p *Peer) copyBack() {
-	from, room := p.inForce(), p.now.Budget(params.TickReports)
+	from, room := p.due(), p.now.Budget(params.TickReports)
 	if !from.seated() || !p.working {
 		return
 	}
@@ -29,7 +29,7 @@ func (p *Peer) copyBack() {
 		}
 		// The old committees saved claims until the next version had spread, and those count in the next epoch too.
 		last := min(max(next.rules.Roster.FromEpoch, p.memoryOf(next).KnownIn, p.firstWorked(next))+rules.Hold-1, p.now.Epoch)
-		for epoch := max(from.rules.Roster.FromEpoch, rules.Before(p.now.Epoch, rules.Window)); epoch <= last && p.mayCertify(to.rules.Period(epoch)); epoch++ {
+		for epoch := max(from.rules.Roster.FromEpoch, rules.Before(p.now.Epoch, rules.Window)); epoch <= last && p.feed.MayCertify(to.rules.Period(epoch)); epoch++ {
 			room = p.copyEpochBack(from, to, epoch, room)
 		}
 	}

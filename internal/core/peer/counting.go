@@ -206,11 +206,11 @@ func (p *Peer) tallies() []Tally { return p.inquiries.Tick(p.now) }
 // tickCounters is every handover between roles, in the order of a fingerprint's way.
 func (p *Peer) tickCounters(t *term) {
 	p.refileAll(t)
-	inForce := p.inForce()
-	t.prover.Replaced = t.version()+1 == inForce.version() && inForce.rules.Continues(inForce.rules.Roster.FromEpoch-1)
-	t.prover.Collects, t.prover.Unsound, t.prover.LostDisk = t == inForce, !p.feed.Verdict.Sound, p.window.StartedBlank
-	if inForce.seated() && t.version() < inForce.version() {
-		p.send(inForce, t.member.HandOver(p.now, inForce.member)...)
+	due := p.due()
+	t.prover.Replaced = t.version()+1 == due.version() && due.rules.Continues(due.rules.Roster.FromEpoch-1)
+	t.prover.Collects, t.prover.Unsound, t.prover.LostDisk = t == due, !p.feed.Verdict.Sound, p.window.StartedBlank
+	if due.seated() && t.version() < due.version() {
+		p.send(due, t.member.HandOver(p.now, due.member)...)
 	}
 	open := func(m wire.Message) bool { return p.heard(t.seat.Router.Next(m, p.heard)) }
 	if sentAt := t.reporter.CheckReceipts(p.now); sentAt > 0 {

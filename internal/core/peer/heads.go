@@ -30,15 +30,6 @@ func (p *Peer) announceClosing(verified rules.VerifiedUpdate) {
 	}
 }
 
-// firstUnclosed returns the oldest version whose witnesses may have to sign before the one in force can have firm heads.
-func (p *Peer) firstUnclosed() uint64 {
-	r := p.rosters.At(p.now.Epoch)
-	for r != p.rosters.Oldest() && p.book().AwaitsClosing(r, p.now.Epoch) {
-		r = p.rosters.Version(r.Version - 1)
-	}
-	return r.Version
-}
-
 // soundNote is the kind of the record by which Config.TrustDisk knows whether the last run was sound. If so it has a body.
 const soundNote = wire.HeadVotes
 
@@ -61,7 +52,7 @@ func (p *Peer) noteSoundness() {
 	if !p.cfg.TrustDisk || is == p.memory.soundness || is.sound && p.feed.Standing.Epoch < is.epoch {
 		return
 	}
-	note := wire.Message{Kind: soundNote, Period: p.inForce().rules.Period(is.epoch)}
+	note := wire.Message{Kind: soundNote, Period: p.due().rules.Period(is.epoch)}
 	if is.sound {
 		note.Body = []byte{1}
 	}

@@ -167,8 +167,8 @@ func TestOnlyAJuryOfTheRightTimeIsBelieved(t *testing.T) {
 		"the next epoch's":                 {next, 5, 6, 0, false},
 		"one whose entries have expired":   {next, 9, 8 - rules.Retain, 0, false},
 		"a roster's that is not yet due":   {next, 1, 1, 0, false},
-		"an old roster's, in the handover": {seven, change + rules.Handover - 1, change + rules.Handover - 1, 0, true},
-		"an old roster's, after it":        {seven, change + rules.Handover, change + rules.Handover, 0, false},
+		"an old roster's, in the handover": {seven, change + rules.Window, change + rules.Window, 0, true},
+		"an old roster's, after it":        {seven, change + rules.Window + 1, change + rules.Window + 1, 0, false},
 	} {
 		c := newCluster(seven)
 		c.wall = seven.Genesis.StartOf(tc.now)

@@ -58,5 +58,5 @@ func (p *Peer) doubtFirstStart() {
 	p.memory.founding = false
 	p.doubtDisk()
 	p.feed.StartsSound, p.feed.Verdict = false, verdict.Verdict{}
-	p.feed.Weigh(p.now.Time, route.NewSurvey(), p.inForce().rules.Roster)
+	p.feed.Weigh(p.now.Time, route.NewSurvey(), p.due().rules.Roster)
 }

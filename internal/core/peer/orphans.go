@@ -27,7 +27,7 @@ func (p *Peer) replayOrphans(m wire.Message, body store.Ref) {
 // handOverOrphans copies those that are true under the version in force to its committees, while their epochs are open.
 func (p *Peer) handOverOrphans() {
 	maps.DeleteFunc(p.orphans, func(epoch uint64, _ []store.Ref) bool { return p.closed(epoch) })
-	t, room := p.inForce(), p.now.Budget(params.TickReports)/8
+	t, room := p.due(), p.now.Budget(params.TickReports)/8
 	if !t.seated() || !p.now.Connected {
 		return
 	}

@@ -48,7 +48,7 @@ func (p *Peer) file(t *term, report evidence.Report, fresh bool) bool {
 		return t.reporter.TakeAgain(report)
 	}
 	if report.Renewed() { // A version that is yet to begin gets it from the arrears, unless it is saved before then.
-		return t != p.inForce() || p.renew(t, report.Original())
+		return t != p.due() || p.renew(t, report.Original())
 	}
 	epoch := t.rules.EpochOf(report)
 	if report.Item.Scheme() == evidence.Claim && t.reporter.Has(report.Item, epoch) || t.rules.CheckAccepted(report) != nil {

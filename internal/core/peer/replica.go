@@ -12,7 +12,6 @@ import (
 	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // Replica is the part of a Machine that members and followers have alike.
@@ -36,12 +35,6 @@ func (r *Replica) List() *list.List { return r.feed.List }
 
 // Head returns the head with a digest.
 func (r *Replica) Head(digest [32]byte) (rules.Update, bool) { return r.feed.FindHead(digest) }
-
-// MayHaveUpdates is false of a period that is too late for its version. It is true of a
-// version that the peer lacks: while most neighbours have updates of that, its list has gaps.
-func (r *Replica) MayHaveUpdates(p wire.Period) bool {
-	return r.rosters.Version(p.Version) == nil || rules.MaySign(r.rosters, p, rules.ClosingHead)
-}
 
 // Durable returns the mark up to which the log is safe.
 func (r *Replica) Durable() (Mark, error) { return r.disk.Durable() }

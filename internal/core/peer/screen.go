@@ -41,7 +41,7 @@ type refusals struct {
 // Screen refuses a batch for which the peer has no room.
 func (p *Peer) Screen(now clock.Time, batch []evidence.Item, waiting int) error {
 	p.advance(now)
-	r, t := &p.refusals, p.inForce()
+	r, t := &p.refusals, p.due()
 	if now.Mono >= r.until || len(r.express) > params.RefusalsRemembered {
 		r.line, r.express, r.since = flow.Line{}, map[uint64]bool{}, now.Mono
 	}

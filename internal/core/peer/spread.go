@@ -23,6 +23,10 @@ type graft struct {
 // publish gives an update that this peer has made to the committee that it spreads from, and to the other proposers, who are waiting for it.
 func (p *Peer) publish(t *term, verified rules.VerifiedUpdate) {
 	u := verified.Update()
+	if u.Jury == rules.HandoverHead {
+		p.acceptProof(verified)
+		return
+	}
 	m, root := u.Message(), t.rules.Root(verified.Signers(), u.Proposal)
 	for rank, id := range verified.Signers().Jurors {
 		if id != p.self && (t.rules.Layout.PlaceOf(id).Committee == root || rank < params.Proposers) {

@@ -39,7 +39,7 @@ func (p *Peer) takeWindow(t *term, in incoming) params.Work {
 
 func (p *Peer) tickKeeper(t *term) {
 	if t.keeper == nil {
-		if p.current && t == p.inForce() { // Nothing can have been lost while the network keeps nothing.
+		if p.current && t == p.due() { // Nothing can have been lost while the network keeps nothing.
 			p.window.MarkWhole()
 		}
 		return

@@ -24,13 +24,12 @@ type ballot struct {
 }
 
 func (w *Witness) propose(now role.Moment) {
-	v := w.seat.Rules
 	if !w.book.Stores() { // Its head would leave out what others have long had.
 		return
 	}
 	rank, _ := w.panels.Witnesses(now.Epoch).Rank(w.seat.Self)
-	for kind := rules.BareHead; kind <= rules.ClosingHead; kind++ {
-		if w.wants(now, kind) && w.isDue(now, rank, kind) && rules.MaySign(w.book.Rosters, v.Period(now.Epoch), kind) && w.open(now, kind) {
+	for kind := rules.BareHead; kind <= rules.HandoverHead; kind++ {
+		if w.wants(now, kind) && w.isDue(now, rank, kind) && w.open(now, kind) {
 			w.proposedAt[kind] = now.Mono
 		}
 	}
@@ -57,7 +56,7 @@ func (w *Witness) isDue(now role.Moment, rank, kind int) bool {
 	if last, has := w.proposedAt[kind]; now.Mono < due+wait || has && now.Mono < last+rest {
 		return false
 	}
-	if owner, ownersKind, slotted := w.slot(now); slotted && kind != rules.ClosingHead && (now.Pressed || rank >= params.Proposers) {
+	if owner, ownersKind, slotted := w.slot(now); slotted && kind < rules.ClosingHead && (now.Pressed || rank >= params.Proposers) {
 		return rank == owner && kind == ownersKind
 	}
 	// An earlier rank that has proposed is left a ballot's time. But only the first is, or liars in turn could make all doubt.
@@ -94,22 +93,30 @@ func (w *Witness) slot(now role.Moment) (rank, kind int, slotted bool) {
 // open proposes a head, unless it would need an anchor that the witness lacks.
 func (w *Witness) open(now role.Moment, kind int) bool {
 	v := w.seat.Rules
-	anchor, anchored := w.book.Anchor(v.Roster, now.Epoch)
-	if kind != rules.BareHead && !anchored {
+	head := rules.Proposal{Period: v.Period(now.Epoch), Jury: kind, Time: now.Wall.Truncate(time.Millisecond), Proposer: w.seat.Self}
+	if kind != rules.HandoverHead && !w.fill(now, &head) {
 		return false
 	}
-	head := rules.Proposal{Period: v.Period(now.Epoch), Jury: kind, Time: now.Wall.Truncate(time.Millisecond), Proposer: w.seat.Self}
+	w.ballots = append(w.ballots, &ballot{
+		Proposal: head, box: w.newBox(head.Name()), proposed: Proposed(v.Network, w.seat.Key, head), opened: now.Mono, paths: params.FewHeadPaths,
+	})
+	return true
+}
+
+// fill gives a head its names and its past. It returns false for want of an anchor.
+func (w *Witness) fill(now role.Moment, head *rules.Proposal) bool {
+	anchor, anchored := w.book.Anchor(head.Version, now.Epoch)
+	if head.Jury != rules.BareHead && !anchored {
+		return false
+	}
 	head.Names = w.book.Names(max(now.Mono-min(params.NameAfter, w.ballotTime(now)), w.owedSince()), now.Epoch)
-	if kind == rules.ClosingHead { // Others may have closed later.
+	if head.Jury == rules.ClosingHead { // Others may have closed later.
 		head.Names = w.book.Names(now.Mono, now.Epoch)
 	}
 	if anchor != nil && !slices.Contains(head.Names, anchor[0]) {
 		head.Names = append(head.Names[:min(len(head.Names), rules.MaxNames-1)], anchor...)
 	}
-	head.Past = w.book.Past(head)
-	w.ballots = append(w.ballots, &ballot{
-		Proposal: head, box: w.newBox(head.Name()), proposed: Proposed(v.Network, w.seat.Key, head), opened: now.Mono, paths: params.FewHeadPaths,
-	})
+	head.Past = w.book.Past(*head)
 	return true
 }
 
@@ -151,6 +158,9 @@ func (w *Witness) certify(now role.Moment, checks *int) {
 	w.ballots = slices.DeleteFunc(w.ballots, func(b *ballot) bool {
 		other := w.book.Prompt(b.Version, b.Jury)
 		overtaken := other != nil && other.Made > b.opened-params.Idle/2
+		if b.Jury == rules.HandoverHead {
+			overtaken = !w.wants(now, b.Jury)
+		}
 		if overtaken || now.Mono > b.opened+params.BallotLife {
 			return true
 		}

@@ -142,7 +142,13 @@ func (w *Witness) attend(now role.Moment, heard func(roster.ID) bool, checks *in
 func (w *Witness) mayJudge(head rules.Proposal) bool {
 	v, book := w.seat.Rules, w.book
 	switch {
-	case (head.Jury == rules.ClosingHead) != w.closed, !rules.MaySign(book.Rosters, head.Period, head.Jury):
+	case !w.sits(head.Epoch):
+		return false
+	case head.Jury == rules.HandoverHead:
+		return len(v.Later) > 0
+	case head.Jury == rules.ClosingHead && !w.closed:
+		return false
+	case head.Jury < rules.ClosingHead && len(v.Later) > 0 && (w.closed || head.Epoch >= v.Later[0].FromEpoch):
 		return false
 	case !book.Stores(), !book.Holds(head):
 		return false
@@ -153,7 +159,7 @@ func (w *Witness) mayJudge(head rules.Proposal) bool {
 	case book.Truncated && !book.Verdict.SoundFor(head.Epoch): // With its vote, every member's would pass for all that was listed.
 		return false
 	}
-	anchor, anchored := book.Anchor(v.Roster, head.Epoch)
+	anchor, anchored := book.Anchor(v.Roster.Version, head.Epoch)
 	return anchored && (anchor == nil || book.NamesAnAnchor(head))
 }
 
@@ -163,7 +169,10 @@ func (w *Witness) owedSince() time.Duration { return max(w.closedAt, w.book.Verd
 func (w *Witness) judge(now role.Moment, h *hearing) {
 	// One that is dated ahead stays fresh for longer, so it must cover more.
 	since := max(h.came, now.Mono+h.Time.Sub(now.Wall)) - params.OweAfter
-	if h.refused = !w.book.Continues(since, h.Proposal) || !w.book.Approve(max(since, w.owedSince()), h.Proposal); h.refused {
+	if h.Jury != rules.HandoverHead {
+		h.refused = !w.book.Continues(since, h.Proposal) || !w.book.Approve(max(since, w.owedSince()), h.Proposal)
+	}
+	if h.refused {
 		return
 	}
 	sound := w.book.Verdict.SoundFor(h.Epoch)

@@ -30,9 +30,11 @@ type Witness struct {
 	book   feed.Book
 	random *rand.Rand
 
-	// closed says that the next version is in force, and closedAt since when. It then signs only closing heads.
+	// closed says that the next version is due, and closedAt since when. It then signs no bare or firm head.
 	closed   bool
 	closedAt time.Duration
+	// lastAt is when its version was last the latest.
+	lastAt time.Duration
 	// restedAt is when it was last cut off, or its version had not begun. Every rank's wait begins again then.
 	restedAt time.Duration
 
@@ -61,11 +63,13 @@ func (w *Witness) Tick(now role.Moment, heard func(roster.ID) bool) role.Output 
 	if closed := len(v.Later) > 0 && now.Epoch >= v.Later[0].FromEpoch; closed != w.closed {
 		w.closed, w.closedAt = closed, now.Mono
 	}
-	w.book.NoteAnchor(v)
+	if len(v.Later) == 0 {
+		w.lastAt = now.Mono
+	}
 	checks := max(1, now.Budget(params.TickVoteChecks))
 	w.attend(now, heard, &checks)
 	w.certify(now, &checks)
-	if now.Connected && v.Genesis.EpochAt(now.Wall) >= v.Roster.FromEpoch && !now.Wall.Before(v.Genesis.Start) {
+	if now.Connected && w.sits(now.Epoch) && !now.Wall.Before(v.Genesis.Start) {
 		w.propose(now)
 	} else {
 		w.restedAt = now.Mono
@@ -78,13 +82,22 @@ func (w *Witness) Tick(now role.Moment, heard func(roster.ID) bool) role.Output 
 	return w.out.Flush()
 }
 
+// sits says whether the witness knows its version to have begun by an epoch. One whose successor has left the chain signs nothing.
+func (w *Witness) sits(epoch uint64) bool {
+	v, proved := w.seat.Rules, w.book.Succession.Proved()
+	return v.Roster.FromEpoch <= epoch && (v.Roster.Version == proved || v.Roster.Version < proved && len(v.Later) > 0)
+}
+
 // wants says whether heads of some kind are of use now.
 func (w *Witness) wants(now role.Moment, kind int) bool {
-	if kind != rules.ClosingHead || !w.closed {
-		return kind != rules.ClosingHead && !w.closed
+	v := w.seat.Rules
+	switch kind {
+	case rules.HandoverHead:
+		return len(v.Later) > 0 && w.book.Succession.Proved() == v.Roster.Version
+	case rules.ClosingHead:
+		return w.closed && w.book.AwaitsClosing(v.Roster.Version+1, now.Epoch)
 	}
-	_, anchored := w.book.Anchor(w.seat.Rules.Later[0], now.Epoch)
-	return !anchored
+	return !w.closed
 }
 
 // due returns from when a rank waits to propose a head of some kind. If that is of no use, the wait never begins.
@@ -95,6 +108,8 @@ func (w *Witness) due(now role.Moment, rank, kind int) time.Duration {
 	switch {
 	case !w.wants(now, kind):
 		return now.Mono
+	case kind == rules.HandoverHead:
+		return max(w.lastAt, w.restedAt)
 	case kind == rules.ClosingHead:
 		return max(w.closedAt, w.restedAt)
 	case kind == rules.FirmHead && w.place(now, rank) < params.Proposers: // To later ranks, bare heads show that it is not proposers that are lacking.

@@ -167,7 +167,7 @@ func townCounts(t peer.Tally, liars []roster.ID) (counts []int) {
 // wantListed gives an item the two epochs of promise 1.
 func (w *world) wantListed(item evidence.Item, at roster.ID, holders int) {
 	w.Helper()
-	listed := func() bool { _, listed := w.peers[at].List().Certified(item); return listed }
+	listed := func() bool { _, listed := w.peers[at].List().Lookup(item); return listed }
 	if !w.within(2*w.Genesis.Epoch, listed) {
 		w.Errorf("promise 1: an item with %d honest, running holders is not listed after two epochs (need is %d; stale: %v)",
 			holders, w.Roster.Sizes.Need, w.stale(at))

@@ -89,6 +89,7 @@ func TestTheRestDenySoonAfterAnExodusAndAReseed(t *testing.T) {
 			}
 			w.runIntoEpoch(tc.drop - roster.Notice)
 			w.giveVersion(next.Next(tc.drop, func(d *roster.Draft) {
+				d.WritesOff = true
 				for _, id := range gone {
 					rulestest.Must(0, d.Leave(id))
 				}

@@ -307,12 +307,11 @@ func TestCopiesThatMetWithinTheWindowAreListedAfterACutThatOutlastsIt(t *testing
 	w.await("the listing", 8*w.Genesis.Epoch, func() bool { return w.flagged(item, 0) })
 }
 
-// The new version's side of a cut certifies an item, which it cannot show. Its holders lose their disks, so they renew nothing.
-func TestWhatAVersionCertifiedIsShownThoughItLapsedBeforeThatTookOver(t *testing.T) {
+// The new version's side of a cut saves an item's reports, and cannot list it. Its holders lose their disks, so they renew nothing.
+func TestWhatAVersionSavedIsShownThoughItLapsedBeforeThatBegan(t *testing.T) {
 	w, _, five, rest := crossing{joins: true, madeInCut: true}.play(t)
 	item, holders, all := w.claimAt(0), rest[1:5], slices.Concat(five, rest)
-	w.deliver(item, holders...)
-	w.await("its certificate", w.Genesis.Epoch, func() bool { return w.certified(item, rest[0]) })
+	w.save(item, holders...)
 	w.wipe(holders...)
 	w.run(7 * w.Genesis.Epoch)
 	w.parted = nil

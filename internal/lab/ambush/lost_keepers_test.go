@@ -123,6 +123,7 @@ func TestAVersionThatDropsEverySignerHidesNoLoss(t *testing.T) {
 	w.save(item, 2)
 	w.runEpochs(3)
 	next := w.Next(w.epoch()+2, func(d *roster.Draft) {
+		d.WritesOff = true
 		d.LeaveAll(lo.SliceToMap(signers, func(id roster.ID) (roster.ID, bool) { return id, true }))
 	})
 	w.giveVersion(next, signers...)

@@ -157,12 +157,18 @@ func TestTheSmallerSideOfASplitDeniesNothingOnceAVersionMakesItTheLarger(t *test
 			}
 			own := w.claimAt(0)
 			w.deliver(own, rest...)
-			w.wantListed(own, rest[0], len(rest))
+			if !c.madeInCut {
+				w.wantListed(own, rest[0], len(rest))
+			} else if w.within(2*w.Genesis.Epoch, func() bool { return w.verdicts(own, rest...)["stale"] < len(rest) }) {
+				t.Fatalf("the five still deny, and of an item that the rest hold, those say %v", w.verdicts(own, rest...))
+			}
 			w.parted = func(roster.ID, roster.ID) bool { return false }
 			w.relink()
+			healed := w.elapsed
 			if rare, stayers := w.claimAt(0), slices.Concat(five[2:], rest); !w.within(w.Genesis.Epoch, func() bool { return w.verdicts(rare, stayers...)["not_popular"] == len(stayers) }) {
 				t.Errorf("after the heal, of an item that nobody has, the members say %v", w.verdicts(rare, stayers...))
 			}
+			w.await("the rest's item", healed+w.Genesis.Epoch-w.elapsed, func() bool { return w.flagged(own, rest...) })
 		})
 	}
 }
@@ -249,6 +255,7 @@ func TestAVersionThatDropsALostMajorityEndsTheDoubtAtOnce(t *testing.T) {
 	gone, rest := w.Roster.IDs()[:5], w.Roster.IDs()[5:]
 	w.kill(gone...)
 	rulestest.Must(0, w.peers[rest[0]].AddRoster(w.Next(w.epoch()+roster.Notice, func(d *roster.Draft) {
+		d.WritesOff = true
 		for _, id := range gone {
 			rulestest.Must(0, d.Leave(id))
 		}

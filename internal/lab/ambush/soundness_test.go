@@ -49,6 +49,7 @@ func TestDroppedPeersThatRestartDenyNothingForThreeEpochs(t *testing.T) {
 			members, six := a.Roster.IDs()[:5], a.Roster.IDs()[5:]
 			a.kill(six...)
 			next := a.Next(a.epoch()+roster.Notice, func(d *roster.Draft) {
+				d.WritesOff = true
 				for _, id := range six {
 					rulestest.Must(0, d.Leave(id))
 				}

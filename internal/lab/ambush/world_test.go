@@ -60,6 +60,7 @@ type node struct {
 	key        *sig.PrivateKey
 	log        *rulestest.Log
 	rosters    []*roster.Roster
+	begun      []byte
 	past       func(version uint64) *roster.Roster
 	signatures counting
 	// starts counts its restarts, and backup is 1 if it was booted from one. Its seed follows from those.
@@ -122,7 +123,7 @@ func (w *world) launch(p *node) {
 	p.down, p.started = false, w.elapsed
 	cfg := peer.Config{
 		Genesis: w.Genesis, Network: sig.NewNetworkWith(w.Genesis.ID(), &p.signatures), Layout: w.layoutOf,
-		Rosters: p.rosters, Past: p.past, Keys: []*sig.PrivateKey{p.key}, Log: p.log, ShelfBytes: w.shelfBytes,
+		Rosters: p.rosters, Begun: p.begun, Past: p.past, Keys: []*sig.PrivateKey{p.key}, Log: p.log, ShelfBytes: w.shelfBytes,
 		Restored: p.restored, Rebooted: p.rebooted, Wiped: p.markShowsWipe, TrustDisk: w.trustDisks, Intact: !p.restored && !p.booted,
 		FirstStart: p.starts == 1 && !p.booted, Truncated: p.lostRing, Seed: [32]byte{byte(p.id), p.starts, p.backup},
 	}
@@ -219,6 +220,9 @@ func (w *world) tickNode(p *node) (fx peer.Effects) {
 		tick()
 	}
 	p.unread, p.rosters, p.tallies = nil, append(p.rosters, fx.Rosters...), append(p.tallies, fx.Tallies...)
+	if fx.Begun != nil {
+		p.begun = fx.Begun
+	}
 	if fx.Sync && p.diskHangs {
 		p.syncing = true
 	} else if fx.Sync {

@@ -78,6 +78,7 @@ func (p *player) draft(line trace.Line) (_ *roster.Roster, keys []*sig.PrivateKe
 			gone[roster.ID(peer)] = true
 		}
 		d.LeaveAll(gone)
+		d.WritesOff = len(gone) > 0 // As in any draft that removes peers unasked.
 		d.Sizes = p.Header.SizesFor(d.Len())
 	})
 	if err == nil {

@@ -85,7 +85,7 @@ func (r *Roster) readHeader(in *reader) error {
 		return errors.New("it does not begin as a roster does")
 	}
 	form := in.number(1)
-	if form > withPolicy|withChosen|withRecords|withNarrow|withWindow|withOutgrown {
+	if form > withPolicy|withChosen|withRecords|withNarrow|withWindow|withOutgrown|withWriteOff {
 		return fmt.Errorf("it is of form %d, which this program does not know", form)
 	}
 	if form&withPolicy != 0 {
@@ -116,6 +116,7 @@ func (r *Roster) readHeader(in *reader) error {
 			return err
 		}
 	}
+	r.WritesOff = form&withWriteOff != 0
 	r.Version = in.number(8)
 	copy(r.Previous[:], in.take(32))
 	r.NextID = ID(in.number(4))

@@ -24,7 +24,7 @@ func (r *Roster) Next(fromEpoch uint64) *Draft {
 	d := r.Amend()
 	d.Version, d.FromEpoch, d.Previous, d.Sizes = r.Version+1, fromEpoch, r.digest, Sizes{}
 	d.Popular, d.Rare = r.Thresholds()
-	d.Window, d.previous = r.Sizes.Window, r
+	d.Window, d.WritesOff, d.previous = r.Sizes.Window, false, r
 	return d
 }
 

@@ -36,6 +36,7 @@ const (
 	withNarrow
 	withWindow
 	withOutgrown
+	withWriteOff
 )
 
 // New returns a roster without draws or signatures. The members may be in any order.
@@ -87,6 +88,9 @@ func (h Header) appendTo(b []byte) []byte {
 	if len(h.Outgrown) > 0 {
 		b[form] |= withOutgrown
 		b = appendOutgrown(b, h.Outgrown)
+	}
+	if h.WritesOff {
+		b[form] |= withWriteOff
 	}
 	b = binary.BigEndian.AppendUint64(b, h.Version)
 	b = append(b, h.Previous[:]...)

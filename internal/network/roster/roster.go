@@ -38,6 +38,8 @@ type Header struct {
 	NextID    ID       // above every id ever given; New raises it to that
 	// Records is the digest of the latest record that the authorities' services have made of who came and went, or zero.
 	Records [32]byte
+	// WritesOff is the authorities' word that the earlier keys which it lacks are gone. It can then begin without them.
+	WritesOff bool
 
 	Sizes Sizes
 	// Former has the keys that have left the roster while it has had a window, oldest first.

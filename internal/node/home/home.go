@@ -4,6 +4,7 @@
 //	keys/             its private key; two while it changes keys, and none for a follower
 //	genesis.json      what the network never changes
 //	rosters/          the latest versions, such as 9.roster, the seal of each that changed the policy, and what rebuilds past ones
+//	begun.v1          the head which proves that its roster version has begun
 //	authorities.json  where the authorities' services are; see package remote
 //	data/             its log, which it can do without
 //	plea.v1           what its operator asks to clear; see package pleas

@@ -74,7 +74,7 @@ func (t *tenant) open() (_ *life, err error) {
 	}
 	cfg := peer.Config{
 		Genesis: h.Genesis, Network: sig.NewNetworkWith(h.Genesis.ID(), t.host.signatures), Layout: t.host.layout,
-		Changes: h.Changes, Keys: h.Keys, Log: l.log, FirstStart: h.Unused(),
+		Changes: h.Changes, Begun: home.ReadBegun(h.Dir), Keys: h.Keys, Log: l.log, FirstStart: h.Unused(),
 	}
 	for _, r := range h.Rosters {
 		cfg.Rosters = append(cfg.Rosters, t.host.layout(h.Genesis.ID(), r).Roster)
@@ -157,6 +157,9 @@ func (l *life) keep(now clock.Time, fx peer.Effects) (err error) {
 	}
 	if len(fx.Rosters) > 0 {
 		err = home.ExtendChain(l.home.Dir, l.Chain(), fx.Rosters[0].Version-1)
+	}
+	if fx.Begun != nil {
+		err = errors.Join(err, home.WriteBegun(l.home.Dir, fx.Begun))
 	}
 	if now.Mono >= l.writeAt {
 		l.writeAt, err = now.Mono+writeEvery, errors.Join(err, l.log.Sync())
