@@ -68,6 +68,9 @@ func (v *Version) signer(r evidence.Report) (key sig.PublicKey, err error) {
 	if s.Dated == 0 {
 		return key, errors.New("the evidence is from before the network began")
 	}
+	if s.Scheme == evidence.Claim && s.Source == evidence.FormerMark { // No signature covers it, so anyone could make two reports of one.
+		return key, errors.New("a claim has a mark that its holder did not sign")
+	}
 	if s.Scheme == evidence.Claim && !r.Drawn() && drawsTickets(v.rosterOf(s.Dated)) {
 		return key, errors.New("this network's claims must be drawn ones")
 	}

@@ -130,3 +130,15 @@ func TestAHolderHasFurtherStampsOnlyForTheirSources(t *testing.T) {
 		}
 	}
 }
+
+func TestNobodyElseCanMakeASecondFormOfAReport(t *testing.T) {
+	v := rulestest.New(9, sixtyEpochs).Next(20, swap(0, 1), rekey(2))
+	for holder := range roster.ID(3) {
+		claim := v.Report(rulestest.ItemOf(evidence.Claim, 1), holder, 21)
+		for first := range 256 {
+			if claim.Evidence[0] = byte(first); (v.CheckEvidence(claim) == nil) != (first == 0) {
+				t.Errorf("peer %d's claim with the first byte %d: %v", holder, first, v.CheckEvidence(claim))
+			}
+		}
+	}
+}
