@@ -20,7 +20,7 @@ func (p *Plane) add(t *table, name Name, r evidence.Report, marks Marks) bool {
 	}
 	p.work -= rowWork
 	if e.Kept && ofItem >= p.seat.Sizes().Need {
-		p.out.Grown = append(p.out.Grown, role.Growth{Item: r.Item, Epoch: t.epoch})
+		p.out.Grown = append(p.out.Grown, role.Growth{Item: r.Item, Epoch: t.epoch, Holder: r.Holder})
 	}
 	if p.open(t) {
 		p.readEntry(t, at, name, e)

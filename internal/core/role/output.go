@@ -23,6 +23,8 @@ type Output struct {
 type Growth struct {
 	Item  evidence.Item
 	Epoch uint64
+	// Holder is that of the report. Only streams say it.
+	Holder roster.ID
 }
 
 // An Offence is a kind of message from a neighbour. For the kinds that peers carry without

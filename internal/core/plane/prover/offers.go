@@ -47,7 +47,7 @@ func (p *Prover) prove(now role.Moment, d dossier, next plan, juries func(uint64
 	if !next.doubtful { // What may be a repeat makes nobody loud.
 		p.ration.Charge(now.Mono, payers)
 	}
-	loud := next.doubtful || p.ration.StandsOut(now.Mono, p.ration.Price(now.Mono, payers))
+	loud := next.doubtful || p.isFlood(now, next) || p.ration.StandsOut(now.Mono, p.ration.Price(now.Mono, payers))
 	w.offer = offer{payers: slices.Sorted(slices.Values(payers)), juryEpoch: jury.Epoch}
 	m := p.message(d, next, unasked && !loud)
 	m.Lazy, m.Loud = !next.urgent(), loud
@@ -137,6 +137,7 @@ func (p *Prover) verified(w *watch, countedIn uint64, named []holder) (proof rul
 	for i, r := range rows {
 		if !truths[i] {
 			w.spoiled = lo.Assign(w.spoiled, map[shelf.Place]bool{r.Place: true})
+			w.wait = nil // It may have been for a count that only forgeries gave.
 		}
 	}
 	slices.SortFunc(reports, rules.InProofOrder)

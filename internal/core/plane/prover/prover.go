@@ -16,6 +16,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
@@ -51,6 +53,7 @@ type Prover struct {
 	firsts, repeats, late, doubtful *flow.Ranked[*turn]
 	// lateness bounds the last two, of which an outage can leave any number.
 	lateness flow.Bucket
+	flood    flood
 
 	widths   []role.Width // by jury
 	tickedAt time.Duration
@@ -105,7 +108,7 @@ func New(seat role.Seat, shelves *shelf.Store, truths func([]evidence.Report) []
 		seat: seat, shelves: shelves, truths: truths, list: list,
 		watches: map[evidence.Item]*watch{}, sweep: sweep{due: true},
 		ration: ration, firsts: queue(), repeats: queue(), late: queue(), doubtful: queue(), lateness: flow.NewBucket(planned, 1+planned),
-		widths: make([]role.Width, sizes.Juries),
+		flood: newFlood(seat, planned), widths: make([]role.Width, sizes.Juries),
 	}
 }
 
@@ -125,14 +128,15 @@ func (p *Prover) TakeUpdate(u rules.VerifiedUpdate) {
 
 // TakeGrowth takes an item that has gained a report.
 func (p *Prover) TakeGrowth(now role.Moment, g role.Growth) {
+	p.notePresence(now, g)
 	w, epoch := p.watch(now, g.Item, g.Epoch), p.seat.EpochLength()
 	w.grownAt = now.Mono
 	w.recountAt = max(w.recountAt, min(w.settleBy, now.Mono+params.Turn(epoch)))
 	p.noteListing(w)
 	switch listed := p.list.Covered(g.Item, g.Epoch); {
-	case w.turn != nil || w.parked: // Its price is that of the holders whom it had, who may all be flooders.
+	case w.turn != nil || w.parked: // Its place is by the holders whom it had, who may all be flooders.
 		w.parked = false
-		p.reviewBy(now, w, now.Mono+params.Turn(epoch))
+		p.reviewBy(now, w, now.Mono+lo.Ternary(p.flood.standsOut(now, g.Holder), params.Turn(epoch), params.Beat(1)))
 	case w.tries > 0 && g.Epoch <= w.sent.CountedIn: // Its retry is set.
 	case listed == 0:
 		p.reviewBy(now, w, now.Mono+p.deference(g.Item))
@@ -203,6 +207,7 @@ func (p *Prover) Resend(now role.Moment) {
 func (p *Prover) Tick(now role.Moment, juries func(epoch uint64) []*rules.Jury) (out []wire.Message) {
 	p.tickedAt = now.Mono
 	p.endWaits(now)
+	p.flood.tick(now)
 	if !now.Connected {
 		return nil
 	}
@@ -236,7 +241,7 @@ func (p *Prover) review(now role.Moment, w *watch) (rows int) {
 	}
 	d := p.look(w)
 	if due, found := p.due(now, d); found {
-		p.enqueue(now, &turn{w, p.quietest(due)}, p.queueFor(w, due))
+		p.enqueue(now, &turn{w, p.quietest(due)}, p.queueFor(now, w, due))
 	}
 	return len(d.places)
 }

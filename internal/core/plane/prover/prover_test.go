@@ -62,7 +62,7 @@ func (c *court) restart() {
 func (c *court) keep(reports ...evidence.Report) {
 	for _, r := range reports {
 		if _, rows, _ := c.shelves.Append(c.EpochOf(r), shelf.Entry{Report: r, Kept: true}); rows >= c.Roster.Sizes.Need {
-			c.prover.TakeGrowth(c.now, role.Growth{Item: r.Item, Epoch: c.EpochOf(r)})
+			c.prover.TakeGrowth(c.now, role.Growth{Item: r.Item, Epoch: c.EpochOf(r), Holder: r.Holder})
 		}
 	}
 }

@@ -32,16 +32,22 @@ func payersOf(holders []holder) []roster.ID {
 	return lo.Map(holders, func(h holder, _ int) roster.ID { return h.payer })
 }
 
-func (p *Prover) queueFor(w *watch, next plan) *flow.Ranked[*turn] {
+func (p *Prover) queueFor(now role.Moment, w *watch, next plan) *flow.Ranked[*turn] {
 	switch {
 	case next.doubtful:
 		return p.doubtful
+	case p.isFlood(now, next):
+		return p.flood.queue
 	case next.late:
 		return p.late
 	case next.urgent() && w.tries == 0:
 		return p.firsts
 	}
 	return p.repeats
+}
+
+func (p *Prover) isFlood(now role.Moment, next plan) bool {
+	return p.flood.standsOut(now, lo.Map(next.all, func(h holder, _ int) roster.ID { return h.relay })...)
 }
 
 // enqueue gives a watch a turn. The dearest lose theirs if the queue is full. They are kept for a moment, since more of their reports may be coming.
@@ -77,13 +83,14 @@ func (p *Prover) serve(now role.Moment, juries func(epoch uint64) []*rules.Jury)
 			return true
 		})
 	}
-	admitsLate := func(now time.Duration, price float64) bool {
-		return p.ration.Admits(now, price) && p.lateness.Take(now)
+	within := func(share *flow.Bucket) func(time.Duration, float64) bool {
+		return func(now time.Duration, price float64) bool { return p.ration.Admits(now, price) && share.Take(now) }
 	}
 	serve(p.firsts, p.ration.Tolerates) // A jury sees more items, and so knows better who is loud.
 	serve(p.repeats, p.ration.Admits)
-	serve(p.late, admitsLate)
-	serve(p.doubtful, admitsLate)
+	serve(p.late, within(&p.lateness))
+	serve(p.flood.queue, within(&p.flood.proofs))
+	serve(p.doubtful, within(&p.lateness))
 	return out
 }
 
@@ -126,5 +133,8 @@ func (p *Prover) recall(now role.Moment, r evidence.Report) (rows int) {
 
 // Queues describes the items that wait for a proof.
 func (p *Prover) Queues() []flow.Queue {
-	return []flow.Queue{p.firsts.State("to_prove"), p.repeats.State("to_prove_again"), p.late.State("to_prove_late"), p.doubtful.State("to_prove_in_doubt")}
+	return []flow.Queue{
+		p.firsts.State("to_prove"), p.repeats.State("to_prove_again"), p.late.State("to_prove_late"),
+		p.flood.queue.State("to_prove_loud"), p.doubtful.State("to_prove_in_doubt"),
+	}
 }

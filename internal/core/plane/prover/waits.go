@@ -29,7 +29,7 @@ type wait struct {
 // noteWait takes a plan that has been read, and is being proved.
 func (p *Prover) noteWait(now role.Moment, d dossier, due plan) {
 	w, payers := d.watch, p.quietest(due)
-	if w.wait != nil && !p.isListed(w.wait.least) || due.doubtful || !p.isOrdinary(now, payers) {
+	if w.wait != nil && !p.isListed(w.wait.least) || due.doubtful || !p.isOrdinary(now, payers) || p.isFlood(now, due) {
 		return
 	}
 	least := due.Entry
