@@ -64,6 +64,9 @@ func (p *Peer) isBackedUp(unsaved int) bool {
 	if late > max(params.MailPerSecond, taken/2) && p.now.Mono > p.cutAt+plane.SealLife {
 		return true
 	}
+	if p.counted.seated() && p.counted.prover.Outruns() {
+		return true
+	}
 	unlisted := p.unlisted()
 	return unlisted.Items > params.Overlap && unlisted.Longest >= params.RefuseBehind(epoch)
 }

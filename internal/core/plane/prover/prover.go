@@ -45,6 +45,7 @@ type Prover struct {
 	watches map[evidence.Item]*watch
 	reviews role.Waits[review]
 	sweep   sweep
+	own     own
 	waits   []*wait       // the longest first
 	places  []shelf.Place // lent to each look at the index
 
@@ -106,7 +107,7 @@ func New(seat role.Seat, shelves *shelf.Store, truths func([]evidence.Report) []
 	queue := func() *flow.Ranked[*turn] { return flow.NewRanked[*turn](params.WaitingBytes) }
 	return &Prover{
 		seat: seat, shelves: shelves, truths: truths, list: list,
-		watches: map[evidence.Item]*watch{}, sweep: sweep{due: true},
+		watches: map[evidence.Item]*watch{}, sweep: sweep{due: true}, own: own{waiting: map[*watch]struct{}{}},
 		ration: ration, firsts: queue(), repeats: queue(), late: queue(), doubtful: queue(), lateness: flow.NewBucket(planned, 1+planned),
 		flood: newFlood(seat, planned), widths: make([]role.Width, sizes.Juries),
 	}
@@ -119,7 +120,8 @@ func (p *Prover) TakeUpdate(u rules.VerifiedUpdate) {
 		p.widths[jury].Take(u)
 	}
 	for _, e := range u.Update().Entries {
-		if w := p.watches[e.Item]; w != nil && w.sent.Count == 1 && w.reviewAt != 0 {
+		w := p.watches[e.Item]
+		if p.own.noteListed(w); w != nil && w.sent.Count == 1 && w.reviewAt != 0 {
 			at := max(w.recountAt, p.tickedAt+min(params.Lag, p.firstRecount()))
 			p.reviews.Add(role.Until(at), review{w, w.reviewAt})
 		}
@@ -161,6 +163,7 @@ func (p *Prover) watch(now role.Moment, item evidence.Item, from uint64) *watch 
 
 func (p *Prover) forget(w *watch) {
 	delete(p.watches, w.item)
+	delete(p.own.waiting, w)
 	w.reviewAt, w.turn, w.wait = 0, nil, nil
 }
 
@@ -205,6 +208,7 @@ func (p *Prover) Resend(now role.Moment) {
 
 // Tick returns the proofs that are due. juries gives those of an epoch, or nil if this version's have retired.
 func (p *Prover) Tick(now role.Moment, juries func(epoch uint64) []*rules.Jury) (out []wire.Message) {
+	p.fadeOwn(now.Mono - p.tickedAt)
 	p.tickedAt = now.Mono
 	p.endWaits(now)
 	p.flood.tick(now)
@@ -250,6 +254,7 @@ func (p *Prover) review(now role.Moment, w *watch) (rows int) {
 func (p *Prover) due(now role.Moment, d dossier) (plan, bool) {
 	w := d.watch
 	next, news := p.plan(now, d)
+	p.noteOwn(w, next)
 	switch {
 	case !news, next.doubtful && w.passedOver > params.DoubtfulTries: // Jurors who know of a listing say nothing, so their silence is the verdict.
 		p.rest(now, d)
