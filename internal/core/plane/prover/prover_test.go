@@ -197,3 +197,38 @@ func TestItemsThatLostTheirTurnsAreFoundAgain(t *testing.T) {
 		t.Errorf("%d lost their turns, and %d of %d are listed", dropped, c.listed, items)
 	}
 }
+
+// A committee among 1,000 gets 21 of 500 fakes a second. Each is charged to four of its 333 holders, who then look quiet.
+func TestAFloodInALargeNetworkGivesWayOnAFullMachine(t *testing.T) {
+	const liars, perSecond, seconds = 333, 21, 30
+	network := rulestest.New(1000)
+	planned := 2 * network.Roster.Sizes.PlannedListings * seconds / network.Layout.Committees()
+	for pressed, most := range map[bool]int{false: 2*planned + 2*perSecond, true: planned/16 + 2*perSecond} {
+		c, number := newCourt(t, network, 5), 0
+		c.now.Pressed = pressed
+		next := func() evidence.Item {
+			for number++; c.Assign(rulestest.Item(number)).Home != c.Layout.PlaceOf(0).Committee; {
+				number++
+			}
+			return rulestest.Item(number)
+		}
+		for second := range seconds {
+			for range perSecond {
+				c.keep(c.Reports(next(), liars, 5)...)
+			}
+			// Every liar joins a real item.
+			real := next()
+			c.keep(c.Reports(real, liars, 5)...)
+			c.run(time.Second / 2)
+			c.keep(c.Reports(real, liars+4*(1+second), 5)[liars+4*second:]...)
+			if c.run(time.Second / 2); c.list.Had(real, 5) == 0 {
+				t.Errorf("pressed %v: the item of second %d is not listed within half of it", pressed, second)
+			}
+		}
+		if fakes := c.list.Len() - seconds; fakes > most {
+			t.Errorf("pressed %v: %d fakes are listed, and the share is %d", pressed, fakes, most)
+		} else {
+			t.Logf("pressed %v: %d fakes are listed", pressed, fakes)
+		}
+	}
+}
