@@ -3,7 +3,7 @@
 package rules
 
 // This file says which reports are true. A report is so for ever, under the roster of its date, however late it comes.
-// See docs/protocol-prover.md.
+// See docs/protocol-proving.md.
 
 import (
 	"cmp"
