@@ -123,9 +123,6 @@ func (p *Peer) adopt() {
 	p.beginResigning()
 }
 
-// advanceCounting adds to the moment what only the plane knows.
-func (p *Peer) advanceCounting() { p.now.RoundTrip = max(p.now.RoundTrip, p.strain.mates.RoundTrip) }
-
 // tendMail sees to the peer's own mail that waits.
 func (p *Peer) tendMail() {
 	p.adopt()
@@ -265,6 +262,7 @@ func (p *Peer) describeCounters(s *Status, t *term) {
 // Streams need none of these. They go with the plane that does.
 
 func (p *Peer) doubtDisk()             {}
+func (p *Peer) advanceCounting()       {}
 func (p *Peer) countingSynced()        {}
 func (p *Peer) reviewCounting()        {}
 func (p *Peer) catchUpAnew()           {}

@@ -12,6 +12,7 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/plane"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -30,11 +31,12 @@ func (p *Peer) Screen(now clock.Time, batch []evidence.Item, waiting int) error 
 	p.advance(now)
 	counted, r := p.plane.Status(), &p.room
 	p.earn(counted.Saved)
-	if !p.stuffed() && !p.isBackedUp(counted.Unsaved+waiting) {
+	shut := p.stuffed() || p.owesFirst()
+	if !shut && !p.isBackedUp(counted.Unsaved+waiting) {
 		return nil
 	}
 	news := lo.CountBy(batch, func(item evidence.Item) bool { return item != "" && !p.holds(nil, item, p.now.Epoch) })
-	if news == 0 || r.earned > 0 && !p.stuffed() {
+	if news == 0 || r.earned > 0 && !shut {
 		r.earned -= float64(news)
 		return nil
 	}
@@ -57,7 +59,9 @@ func (p *Peer) isBackedUp(unsaved int) bool {
 	if !p.now.Connected {
 		return false
 	}
-	if float64(unsaved) > params.TopPace*params.LongestBatch(epoch).Seconds() {
+	// What its relay kept during a restart cannot wait, since other holders have taken their copies.
+	restarted := p.cfg.Genesis.EpochAt(started(p.now.Time)) > 1 && p.now.Mono < rules.Hold*epoch
+	if !restarted && float64(unsaved) > params.TopPace*params.LongestBatch(epoch).Seconds() {
 		return true
 	}
 	late, taken := p.plane.Late(plane.SealLife)
@@ -69,4 +73,10 @@ func (p *Peer) isBackedUp(unsaved int) bool {
 	}
 	unlisted := p.unlisted()
 	return unlisted.Items > params.Overlap && unlisted.Longest >= params.RefuseBehind(epoch)
+}
+
+// owesFirst says whether a full machine is stale, and has much late mail. New mail would keep it so for longer.
+func (p *Peer) owesFirst() bool {
+	late, _ := p.plane.Late(plane.SealLife)
+	return p.now.Connected && p.now.Pressed && !p.current && late > params.TopPace
 }

@@ -16,8 +16,8 @@ import (
 )
 
 type strain struct {
-	// The links to mates carry most, and so are the first to fill.
-	all, mates route.Load
+	// lines is the load of all links. Liars can be most of a peer's mates.
+	lines route.Load
 	// intake counts from setAt.
 	intake flow.Intake
 	setAt  time.Duration
@@ -30,7 +30,7 @@ func (p *Peer) noteServed(in incoming) {
 	}
 }
 
-func (p *Peer) linesAreFull() bool { return p.strain.all.Full }
+func (p *Peer) linesAreFull() bool { return p.strain.lines.Full }
 
 // keepPace is called in each tick.
 func (p *Peer) keepPace() {
@@ -38,11 +38,8 @@ func (p *Peer) keepPace() {
 	if p.now.Mono < s.setAt+params.PaceEvery {
 		return
 	}
-	s.all = p.links.Load(p.now.Mono, p.neighbours())
-	if t := p.ownTerm(); t.seated() {
-		s.mates = p.links.Load(p.now.Mono, t.seat.Router.Mates)
-	}
-	p.links.Tempo = p.metronome.Set(s.all.Tempo, p.isStrained(), !p.now.Connected)
+	s.lines = p.links.Load(p.now.Mono, p.neighbours())
+	p.links.Tempo = p.metronome.Set(s.lines.Tempo, p.isStrained(), !p.now.Connected)
 	s.setAt = p.now.Mono
 	clear(s.intake)
 }
@@ -55,9 +52,8 @@ func (p *Peer) isStrained() bool {
 			return true
 		}
 	}
-	linesLag := max(s.all.Strain, s.mates.Strain) > 1
 	queuesLag := s.intake.Wait(len(p.neighbours())+1) > params.LateMessage
-	return linesLag || queuesLag || p.disk.Syncing(p.now.Mono) > params.LateSync || p.metronome.Late > params.LateTick
+	return s.lines.Strain > 1 || queuesLag || p.disk.Syncing(p.now.Mono) > params.LateSync || p.metronome.Late > params.LateTick
 }
 
 // Each juror goes only by what it sees itself, and then votes for no pulse. Liars are too few to stop pulses, whatever they claim.

@@ -5,7 +5,7 @@ package prover
 // The ration charges an item to a few of its holders, as a jury does. A committee sees only its own items, and in a large
 // network that leaves flooders looking quiet. But they are in far more items than the median peer is, and that it does see.
 //
-// Items whose quietest holders stand out so have one share, whatever their number. It shrinks while the peer has no room for them.
+// Items whose quietest holders stand out so have one share, whatever their number. It shrinks while they hold other items up.
 
 import (
 	"slices"
@@ -31,6 +31,8 @@ type flood struct {
 	planned, share float64
 	proofs         flow.Bucket
 	setAt          time.Duration
+	// harmsUntil is an epoch after another item was last slow to be listed.
+	harmsUntil time.Duration
 }
 
 func newFlood(seat role.Seat, planned float64) flood {
@@ -48,13 +50,22 @@ func (f *flood) standsOut(now role.Moment, holders ...roster.ID) bool {
 	return f.presence.StandsOut(now.Mono, f.presence.Price(now.Mono, holders[:min(f.need, len(holders))]))
 }
 
-// tick halves the share while the peer does not cope, and otherwise lets it grow back within about ten seconds.
+// noteHarm is for a watch that has just been listed, or is being proved again.
+func (p *Prover) noteHarm(now time.Duration, w *watch) {
+	if w.firstSentAt != 0 && now > w.firstSentAt+params.Idle {
+		p.flood.harmsUntil = now + p.seat.EpochLength()
+	}
+}
+
+// tick halves the share while other items are slow, and the peer is short of CPU. Liars can bring about only the first.
+// Otherwise the share grows back within about ten seconds: large relays have all of it while nobody else needs the room.
 func (f *flood) tick(now role.Moment) {
 	if now.Mono < f.setAt+params.PaceEvery {
 		return
 	}
 	const growth = 1.2
-	f.share *= lo.Ternary(now.Pressed || now.Crowded && !now.Coping, 0.5, growth)
+	harms := now.Mono < f.harmsUntil && (now.Pressed || now.Crowded)
+	f.share *= lo.Ternary(harms, 0.5, growth)
 	f.share, f.setAt = lo.Clamp(f.share, leastFloodShare, mostFloodShare), now.Mono
 	f.proofs.Resize(now.Mono, f.share*f.planned, 1+f.share*f.planned)
 }

@@ -48,6 +48,12 @@ func (p *Prover) prove(now role.Moment, d dossier, next plan, juries func(uint64
 		p.ration.Charge(now.Mono, payers)
 	}
 	loud := next.doubtful || p.isFlood(now, next) || p.ration.StandsOut(now.Mono, p.ration.Price(now.Mono, payers))
+	p.noteHarm(now.Mono, w)
+	if loud || !next.first || next.late {
+		w.firstSentAt = 0
+	} else if !again {
+		w.firstSentAt = now.Mono
+	}
 	w.offer = offer{payers: slices.Sorted(slices.Values(payers)), juryEpoch: jury.Epoch}
 	m := p.message(d, next, unasked && !loud)
 	m.Lazy, m.Loud = !next.urgent(), loud

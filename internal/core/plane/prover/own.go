@@ -29,7 +29,7 @@ func (p *Prover) noteOwn(w *watch, next plan) {
 	}
 }
 
-// noteListed takes the watch of an item that an update lists, or nil.
+// noteListed takes the watch of an item that an update lists.
 func (o *own) noteListed(w *watch) {
 	if _, waits := o.waiting[w]; waits {
 		delete(o.waiting, w)

@@ -77,6 +77,8 @@ type watch struct {
 
 	sent  rules.Entry // what was last proved; of a first listing, with a count of 1
 	tries int         // of that, while the list lacks it
+	// firstSentAt is when its first listing was first proved, unless it is loud, or listed.
+	firstSentAt time.Duration
 	// recountAt is when it may next be recounted. Until settleBy each new holder puts that off, so that members prove one count.
 	recountAt, settleBy time.Duration
 	// deferred is the recount that is being left to the home.
@@ -121,7 +123,13 @@ func (p *Prover) TakeUpdate(u rules.VerifiedUpdate) {
 	}
 	for _, e := range u.Update().Entries {
 		w := p.watches[e.Item]
-		if p.own.noteListed(w); w != nil && w.sent.Count == 1 && w.reviewAt != 0 {
+		if w == nil {
+			continue
+		}
+		p.own.noteListed(w)
+		p.noteHarm(p.tickedAt, w)
+		w.firstSentAt = 0
+		if w.sent.Count == 1 && w.reviewAt != 0 {
 			at := max(w.recountAt, p.tickedAt+min(params.Lag, p.firstRecount()))
 			p.reviews.Add(role.Until(at), review{w, w.reviewAt})
 		}

@@ -199,6 +199,7 @@ func TestItemsThatLostTheirTurnsAreFoundAgain(t *testing.T) {
 }
 
 // A committee among 1,000 gets 21 of 500 fakes a second. Each is charged to four of its 333 holders, who then look quiet.
+// An ordinary item has just been slow to be listed.
 func TestAFloodInALargeNetworkGivesWayOnAFullMachine(t *testing.T) {
 	const liars, perSecond, seconds = 333, 21, 30
 	network := rulestest.New(1000)
@@ -212,6 +213,12 @@ func TestAFloodInALargeNetworkGivesWayOnAFullMachine(t *testing.T) {
 			}
 			return rulestest.Item(number)
 		}
+		slow := next()
+		c.deaf = true
+		c.keep(c.Reports(slow, liars+4, 5)[liars:]...)
+		c.run(3 * time.Second)
+		c.deaf = false
+		c.run(10 * time.Second)
 		for second := range seconds {
 			for range perSecond {
 				c.keep(c.Reports(next(), liars, 5)...)
@@ -225,7 +232,7 @@ func TestAFloodInALargeNetworkGivesWayOnAFullMachine(t *testing.T) {
 				t.Errorf("pressed %v: the item of second %d is not listed within half of it", pressed, second)
 			}
 		}
-		if fakes := c.list.Len() - seconds; fakes > most {
+		if fakes := c.list.Len() - seconds - 1; fakes > most {
 			t.Errorf("pressed %v: %d fakes are listed, and the share is %d", pressed, fakes, most)
 		} else {
 			t.Logf("pressed %v: %d fakes are listed", pressed, fakes)
