@@ -69,11 +69,12 @@ func (p *Plane) takeNew(l *link, lane Lane, t *table, r Row) bool {
 	}
 	// The end of an allowance takes only verified reports, so that forgeries cannot use it all up.
 	left := p.allowed(t, r.Report.Holder, at, marks)
-	checks := p.Random.IntN(params.SpotOdds) == 0 || left > 0 && left <= leastAllowance/2
+	checks := p.Random.IntN(l.suspicion.odds()) == 0 || left > 0 && left <= leastAllowance/2
 	if checks && !p.verify(r.Report)[0] {
 		l.suspicion.raise()
 		return true
 	}
+	l.suspicion.trust++
 	marks |= p.lateness(t)
 	fills := p.fillsGap(l, lane, t.epoch, marks)
 	if left <= 0 && !fills {

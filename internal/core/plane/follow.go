@@ -26,17 +26,19 @@ type follower struct {
 	asked     map[Name]want
 	withdrawn map[Name]bool
 	bodies    flow.FIFO[bodies]
-	heardAt   time.Duration
+	// fed says that some came when they were last looked for.
+	fed     bool
+	heardAt time.Duration
 }
 
 // A page waits until its follower has all of its rows. It keeps only those that are missing.
 type page struct {
-	epoch uint64
-	to    Cursor
-	size  int
-	rows  []Row
-	read  bool
-	came  time.Duration
+	epoch          uint64
+	to             Cursor
+	size           int
+	rows           []Row
+	read           bool
+	came, lookedAt time.Duration
 }
 
 type awaitedLevel struct {
@@ -116,7 +118,10 @@ func (p *Plane) followLinks() {
 	p.repay()
 	for _, l := range p.active {
 		f := l.follower
-		for f != nil && f.levels.Len() > 0 && f.reached(f.levels.Front().after) {
+		if f == nil {
+			continue
+		}
+		for f.levels.Len() > 0 && f.reached(f.levels.Front().after) {
 			p.levels[l.id], p.newLevels = f.levels.Pop().level, true
 		}
 	}
@@ -128,17 +133,19 @@ func (f *follower) reached(got [Lanes]int) bool {
 
 func (p *Plane) followLane(l *link, lane Lane) {
 	f, last := l.follower, p.epochAfter(3*clock.Skew)
+	first := true // Bodies come in the order of their pages, so only the first that still lacks some is worth a look for them.
 	for _, pg := range f.pages[lane] {
 		if pg.epoch > last && p.now.Mono > pg.came+params.Distrust { // One of the two clocks is wrong. The page is served again in its time.
 			l.follower = nil
 			return
 		}
-		if pg.epoch > last || pg.read && (len(pg.rows) == 0 || p.awaitsPath(lane, pg)) {
+		if pg.epoch > last || pg.read && (len(pg.rows) == 0 || !(f.fed && first) && p.now.Mono < p.nextLook(lane, pg)) {
 			continue
 		}
 		if p.work <= 0 || !p.hasRoomFor(l, lane) || !p.lookAt(l, lane, pg) {
 			break
 		}
+		first = first && len(pg.rows) == 0
 	}
 	for len(f.pages[lane]) > 0 && f.pages[lane][0].read && len(f.pages[lane][0].rows) == 0 {
 		pg := f.pages[lane][0]
@@ -148,13 +155,21 @@ func (p *Plane) followLane(l *link, lane Lane) {
 	}
 }
 
-// awaitsPath says whether the reports that a page names are probably about to come by this peer's own path.
-func (p *Plane) awaitsPath(lane Lane, pg *page) bool {
-	wait := wantAfter
-	if p.questioned() {
-		wait = hurriedWant
+// firstWant returns until when the reports that a page names may well come by this peer's own path.
+func (p *Plane) firstWant(lane Lane, pg *page) time.Duration {
+	switch {
+	case lane != KeptLane || !p.recent(pg.epoch):
+		return pg.came
+	case p.questioned():
+		return pg.came + hurriedWant
 	}
-	return lane == KeptLane && p.recent(pg.epoch) && p.now.Mono < pg.came+wait
+	return pg.came + wantAfter
+}
+
+// nextLook returns when to see whether other links have brought a page's rows. The longer it has waited the less often, since a liar may never serve them.
+func (p *Plane) nextLook(lane Lane, pg *page) time.Duration {
+	gap := min(max(hurriedWant, (pg.lookedAt-pg.came)/4), 2*wantLife)
+	return max(p.firstWant(lane, pg), pg.lookedAt+gap)
 }
 
 // lookAt logs what it can of a page, and wants the rest. It returns false if it must wait for the shelf.
@@ -176,7 +191,8 @@ func (p *Plane) lookAt(l *link, lane Lane, pg *page) bool {
 			missing = append(missing, Row{Marks: r.Marks, Name: r.Name})
 		}
 	}
-	if !p.awaitsPath(lane, pg) {
+	pg.lookedAt = p.now.Mono
+	if p.now.Mono >= p.firstWant(lane, pg) {
 		p.want(l, lane, t, missing)
 	}
 	pg.read, pg.rows = true, missing

@@ -51,17 +51,20 @@ func (p *Plane) sign(epoch uint64, root [32]byte) []byte {
 
 // gather gives a seal its root, once all its reports are shared and not slow. It returns false if they never can be.
 func (p *Plane) gather(l *link, s *awaitedSeal) bool {
-	if p.now.Mono < s.lookAt || p.work <= 0 || s.epoch > p.lastServed() {
+	if fed := l.follower != nil && l.follower.fed; p.now.Mono < s.lookAt && !fed || p.work <= 0 || s.epoch > p.lastServed() {
 		return true
 	}
 	t := p.table(s.epoch)
 	if t == nil || !p.open(t) {
 		return t != nil
 	}
-	s.lookAt = p.now.Mono + params.Tick
+	s.lookAt = p.now.Mono + max(params.Tick, (p.now.Mono-s.came)/3)
 	var missing []Row
 	ready := true
 	for _, name := range s.Names.Names {
+		if len(missing) == PageRows { // The rest can wait until those have come, since they may not exist.
+			break
+		}
 		p.work -= params.NameWork
 		switch r := t.find(name); {
 		case r == nil:

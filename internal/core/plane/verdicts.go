@@ -58,13 +58,20 @@ func (p *Plane) verify(reports ...evidence.Report) []bool {
 }
 
 // suspicion is for how many more reports a link is verified. Each relapse doubles it, so a forger gains about 64 forgeries for each doubling.
-type suspicion struct{ left, last int }
+type suspicion struct {
+	left, last int
+	// trust is how many reports it has brought since its last forgery.
+	trust int
+}
+
+// odds returns of how many of a link's new reports one is verified. A forger must first bring true ones.
+func (s *suspicion) odds() int { return min(params.SpotOdds, 1+s.trust/4) }
 
 func (s *suspicion) raise() {
 	if s.left == 0 {
 		s.last = min(max(firstSuspicion, 2*s.last), mostSuspicion)
 	}
-	s.left = s.last
+	s.left, s.trust = s.last, 0
 }
 
 // withdrawForgeries leaves only the names of those rows whose reports are false. It says whether there were any.

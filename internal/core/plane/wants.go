@@ -18,6 +18,8 @@ type want struct {
 	marks Marks
 	lane  Lane
 	at    time.Duration
+	// verified says that the link was told from the first to verify it.
+	verified bool
 }
 
 type bodies struct {
@@ -52,7 +54,7 @@ func (p *Plane) want(l *link, lane Lane, t *table, rows []Row) {
 		if now >= l.slowUntil {
 			p.wanting[r.Name] = now
 		}
-		f.asked[r.Name] = want{r.Marks, lane, now}
+		f.asked[r.Name] = want{r.Marks, lane, now, l.suspicion.left > 0 && (last.verified || !asked)}
 		names = append(names, r.Name)
 	}
 	for some := range slices.Chunk(names, PageRows) {
@@ -60,9 +62,10 @@ func (p *Plane) want(l *link, lane Lane, t *table, rows []Row) {
 	}
 }
 
-// readBodies takes the reports that a link was asked for. One that has called a forgery verified is a liar.
+// readBodies takes the reports that a link was asked for. One that will not verify them, or calls a forgery verified, is a liar.
 func (p *Plane) readBodies(l *link) {
 	f := l.follower
+	f.fed = false
 	for f.bodies.Len() > 0 && p.work > 0 && p.hasRoom() {
 		b := f.bodies.Pop()
 		i, found := p.search(b.epoch)
@@ -70,11 +73,16 @@ func (p *Plane) readBodies(l *link) {
 			continue
 		}
 		rows := f.awaited(b.Rows)
+		f.fed = f.fed || len(rows) > 0
 		if l.suspicion.left > 0 {
-			if !b.Verified { // It was asked before the forgery, or will not say. They are wanted again.
+			told := slices.ContainsFunc(rows, func(r Row) bool { return f.asked[r.Name].verified })
+			if !b.Verified && !told { // It was asked before the forgery, and is now asked again.
+				for _, r := range rows {
+					delete(f.asked, r.Name)
+				}
 				continue
 			}
-			if p.withdrawForgeries(rows) {
+			if !b.Verified || p.withdrawForgeries(rows) {
 				p.shun(l)
 				return
 			}
