@@ -206,7 +206,7 @@ These marked tests lay inside packages that go with the old plane. Each is now i
 
 ### Scenes that run under both planes
 
-Of the 159 scenes that built, read or picked storage messages, all but the 29 below now run under both planes. Their workloads, seeds and limits are as they were, but where this table says otherwise.
+All scenes but the 29 in the next section run under both planes. Their workloads, seeds and limits are as they were, but where this table says otherwise.
 Nobody has yet given this section a second reading.
 
 | group | under `streams` |
@@ -255,6 +255,24 @@ They are in files tagged `!streams`, and run there unchanged. A successor in `de
 
 `sim.TestAllThatIsConfirmedInALastingOverloadIsListed` is new, and runs only under `streams`. The old plane lost nothing in it, but at five times its load, with a window, it accepted 4,899 copies where the test needs 7,000.
 At five and twenty times, only 4% to 15% of the campaigns were confirmed by all five holders together, and only those are judged.
+
+### The keepers' scenes
+
+Package `window` goes too, and its scenes of lost disks were the only ones of their kind. `ambush/keeping_test.go` has them on whole peers, under both planes, and judges every signed count and every tally.
+They have 42 peers in committees of seven, where the originals had 70 to 400, and epochs pass in full.
+
+| in `window` | in `ambush` |
+|---|---|
+| `TestKeepersThatHaveAllLostAReportSignNothingWhileItCounts`, `TestNewKeepersSignNothingOfWhatAllOldOnesHaveLost`, `TestALossOutlastsVersionsThatFollowClosely`, `TestALossOutlastsAWipeOfTheNewHome`, `TestAVersionHidesNoLossOfKeepersThatAreOnlyJustBack`, `TestAVersionHidesNoLossOfKeepersThatAreBackInTheEpochBeforeIt` | `TestNoTallyIsLowAfterAllKeepersHaveLostAReport` |
+| `TestAHomeAndItsTwinMayLoseTheirDisksInTurn`, `TestWipesJustBeforeAVersionStopNoTallyIfNothingIsLost`, `TestKeepersThatAreAwayOverAVersionAreWaitedFor`, `TestAReportWaitsForNewKeepersThatAreDown`, `TestDisksThatAreAllReplacedAfterAVersionLoseNoElder`, `TestEldersAreSoonHeardThoughAFifthAreAway` | `TestAllSignAgainWhereNoReportIsLost`. **Easier** for the last: it allows two epochs, and not 6 s |
+| `TestALossIsKnownThroughVersionsRestartsAndWipesAndCostsOnlyItsOwnItems` | `TestALossCostsOnlyItsOwnItemsAndOnlyForAWindow`. **Easier:** one version, and no further wipes |
+| `TestAKeeperThatWasAwayVouchesForNothingThatItMissed` | The same name. With three of five wiped it does not ask that they sign again: on whole peers neither plane does |
+| `TestRebootedKeepersTakeTheWordOfMatesThatStayedCaughtUp` | `TestKeepersTakeTheWordOfMatesThatStayedCaughtUp`, one at a time |
+| `TestLevelPartnersSendNoReports` | `TestAGeneralRestartSendsNoReportAgain` |
+| `TestARebootedKeeperDoesNotVouchForItself`, `TestEmptyDisksDoNotVouchForEachOther`, `TestAReportCountsOnceUntilItsWindowEnds`, `TestALongerWindowKeepsWhatTheShorterHad`, `TestReportsFollowTheirCommitteesThroughRosters`, `TestAnEpochCostsTheSameInAnyWindow`, `TestNewcomersThatAreDownAreWaitedFor`, `TestLiarsWhoSayThatAllIsLostStopNoTally`, `TestASchemeThatIsDroppedCountsNoMore` | The same names. None checks what leaves the disk |
+
+The other unit tests of `window`, `member`, `reporter`, `arrears`, `inquiry` and the old `prover` have not been ported. Most test those packages' own structures. These do not, and need a successor before their packages go:
+`TestNewcomersThatStartLateWaitForNoOtherNewcomer`, `TestAWeekOfPlannedMailIsFetchedAboutOnce`, `TestATallyThatAnswersCannotCarrySaysSo` and `TestARetiredSourceAddsNoHolder`.
 
 ## When a version came to begin by a handover
 

@@ -310,7 +310,7 @@ func TestASampledClaimMeetsThatOfAHolderWithANewKey(t *testing.T) {
 
 // A claim without a draw has the highest ticket, which is in no sample.
 func TestASampledClaimMeetsThatOfAHolderThatHasLostItsOldKey(t *testing.T) {
-	if knownbug.Open(t, "T40", `is not listed after two epochs`) {
+	if knownbug.OpenInOldPlane(t, "T40", `is not listed after two epochs`) {
 		return
 	}
 	w, item := changeKey(t, false, nearlyAllReport)

@@ -69,7 +69,7 @@ func TestMembersThatAreAllWipedAreNoNewNetwork(t *testing.T) {
 
 // Their folders are then just those of founders who have copied them, and start late.
 func TestMembersThatAreAllRestoredFromBeforeTheirFirstRunAreNoNewNetwork(t *testing.T) {
-	if knownbug.Open(t, "H16", `Honest members signed \[0 0 0`) {
+	if knownbug.OpenInOldPlane(t, "H16", `Honest members signed \[0 0 0`) {
 		return
 	}
 	wipeEveryMember(t, func(*world) {})
