@@ -169,6 +169,9 @@ func (p *Plane) firstWant(lane Lane, pg *page) time.Duration {
 // nextLook returns when to see whether other links have brought a page's rows. The longer it has waited the less often, since a liar may never serve them.
 func (p *Plane) nextLook(lane Lane, pg *page) time.Duration {
 	gap := min(max(hurriedWant, (pg.lookedAt-pg.came)/4), 2*wantLife)
+	if p.questioned() && p.now.Mono < pg.came+2*params.QuestionLife {
+		gap = params.Tick
+	}
 	return max(p.firstWant(lane, pg), pg.lookedAt+gap)
 }
 

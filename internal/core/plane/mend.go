@@ -186,16 +186,19 @@ func (p *Plane) mend() {
 	if mates.sure() {
 		e.Doubt = 0
 	}
-	if mates.unbroken() && 2*len(mates.eras) > mates.size || e.Away+awayEpochs <= p.now.Epoch {
-		e.Away = 0
-	}
 	if e.whole() > floor {
 		p.fillGaps(e, floor)
+	}
+	p.vouched = p.vouchedSince(p.cutAt)
+	if mates.whole() || p.vouched <= floor {
+		e.Away = 0
+	}
+	if e.Doubt <= floor {
+		e.Doubt = 0
 	}
 	if *e != before {
 		p.saveStatement()
 	}
-	p.vouched = p.vouchedSince(p.cutAt)
 	p.heardAll = mates.whole() && p.heardPath()
 }
 

@@ -89,6 +89,8 @@ type hearing map[roster.ID]Statement
 type committee struct {
 	size int
 	eras []Era
+	// stayed is how many of them have caught up since their last start, reboot or cut.
+	stayed int
 }
 
 // committeeOf returns what a hearing has of one committee.
@@ -97,20 +99,24 @@ func (p *Plane) committeeOf(h hearing, v *rules.Version, index int) committee {
 	for _, id := range v.Layout.Members(index) {
 		if s, heard := h[id]; heard {
 			e := s.Under(v.Roster)
-			if e.Away+awayEpochs <= p.now.Epoch {
-				e.Away = 0
+			if e.Away == 0 && e.Doubt == 0 {
+				c.stayed++
 			}
+			e.Away = p.away(e)
 			c.eras = append(c.eras, e)
 		}
 	}
 	return c
 }
 
+// away returns an Era's Away, while that counts.
+func (p *Plane) away(e Era) uint64 { return lo.Ternary(e.Away+awayEpochs <= p.now.Epoch, 0, e.Away) }
+
 func (c committee) whole() bool { return len(c.eras) == c.size }
 
 // sure says whether doubts can be ignored: what any disk still has is then heard, or an honest disk that is no snapshot.
 func (c committee) sure() bool {
-	return c.whole() || 3*lo.CountBy(c.eras, func(e Era) bool { return e.Doubt == 0 }) > c.size
+	return c.whole() || 3*c.stayed > c.size
 }
 
 // unbroken says whether absences can be ignored. If all were away at once, anything may have happened to their disks.

@@ -32,7 +32,7 @@ func (p *Plane) Status() Status {
 		return s
 	}
 	e := p.era()
-	since := max(e.Own, e.Doubt, e.Away, p.vouched)
+	since := max(e.Own, e.Doubt, p.away(*e), p.vouched)
 	vouches := since <= p.seat.Rules.FirstCounted(p.now.Epoch)
 	s.CaughtUp = vouches || p.heardAll && since != Never
 	if s.CaughtUp && !vouches {

@@ -36,8 +36,7 @@ func (p *Plane) takeBodies(l *link, epoch uint64, body BodiesBody) {
 // want asks a link for the rows that no prompt link has been asked for.
 func (p *Plane) want(l *link, lane Lane, t *table, rows []Row) {
 	f, now := l.follower, p.now.Mono
-	life := wantLife + 2*p.now.RoundTrip
-	patience := life
+	patience := wantLife + 2*p.now.RoundTrip
 	if p.questioned() {
 		patience = hurriedWant + p.now.RoundTrip
 	}
@@ -48,7 +47,7 @@ func (p *Plane) want(l *link, lane Lane, t *table, rows []Row) {
 		if asked && now < last.at+2*p.now.Stretch(patience) || !asked && wanted && now < since+patience {
 			continue
 		}
-		if asked && now > last.at+life {
+		if asked {
 			l.slowUntil = now + params.Distrust
 		}
 		if now >= l.slowUntil {
