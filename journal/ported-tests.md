@@ -206,7 +206,7 @@ These marked tests lay inside packages that go with the old plane. Each is now i
 
 ### Scenes that run under both planes
 
-All scenes but the 29 in the next section run under both planes. Their workloads, seeds and limits are as they were, but where this table says otherwise.
+All scenes but the 31 in the next section run under both planes. Their workloads, seeds and limits are as they were, but where this table says otherwise.
 Nobody has yet given this section a second reading.
 
 | group | under `streams` |
@@ -223,6 +223,8 @@ Nobody has yet given this section a second reading.
 | `TestARestartedCommitteeGivesAReceiptFromItsLog` | No report may be sent again. Names may |
 | `TestASavedReportOutlivesACrashJustAfter`, `TestLiarsWhoHoldUpAFetchGetNoLowCount` | For the set-up, a client waits for the receipt in the first, and the member hears no seal in the second |
 | `TestATallyHasAReportWhoseHonestKeepersAreDown` (P16), in both planes | Its set-up may take 20 s for the receipt, and not 2 |
+| `TestAHolderRefilesItsClaimAsItsKeyChanges` | Its report must stay saved and be in the tally. It needs no receipt under the new version |
+| `TestAJuryThatStallsBelowTheBarCannotHideBehindDecoys` (Q4), in both planes | It waits for the first listings. Under `streams` they took over 3 s, and the attack then missed |
 | `TestOneLiarCannotHideAFailedHome`, in both planes | The liar also loses the item's shares and batches |
 
 ### Scenes that go with the old plane
@@ -241,6 +243,7 @@ They are in files tagged `!streams`, and run there unchanged. A successor in `de
 | `TestLiarsAnswerTheRoundsFalsely` | the lab's liars do attack the rounds | Nothing: there are no rounds |
 | `TestAStrandedHolderFindsANewDetour` | a holder with liars on all its paths to the home is counted | `TestAStrandedHolderIsCounted`, by the twin. **With the twin out of reach too, nothing does:** streams have no detours |
 | `TestOneLiarsBacklogCannotKeepAMemberFromSigning`, `TestALiarCannotHaveAHolderFloodItsCommittee`, `TestASmuggledForgeryDoesNotPassForItsVictimsReport`, `TestAReportHasLeftForItsTwinBeforeItIsCalledSaved`, `TestARestartCostsSecondsThoughLiarsHaveStuffedTheWindow` | as named | Scenes of the same names. The third and fourth now judge tallies, and not copies on their way |
+| `TestANewcomerGivesNoTallyThroughTooFewOldMembers`, `TestANewHomeThatIsWipedBeforeItsFirstEpochSignsNoLowCount` | no low tally just after a version | Scenes of the same names. In the first a report is really hidden, and a stale tally will do for a refusal. In the second the old home has the report, since nothing is filed ahead |
 | `TestARepeatIsNeverBatched` | repeats cost little | `TestARepeatIsStoredOnce`. It allows a receipt every 2 s |
 | `TestAReportIsSavedThoughEachMemberHasItInABatchThatNoOtherHas` | a liar who is first with a report cannot keep it from being saved | `TestAReportIsSavedThoughALiarGaveItToEachMemberAsSlow` |
 | `TestForgeriesAreNotPassedOnAmongMates` | forgeries fill no disk, and count for nothing | `TestFewForgeriesArePassedOnAmongMates`. **Easier:** by design some are passed on, up to 128 for each of a liar's links |

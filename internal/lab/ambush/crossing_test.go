@@ -117,6 +117,9 @@ func TestAJuryThatStallsBelowTheBarCannotHideBehindDecoys(t *testing.T) {
 	}
 	w.run(3 * time.Second)
 	campaign, appealed := items[len(items)-1], map[gossip.ID]bool{}
+	w.await("the first listings", 10*time.Second, func() bool {
+		return !slices.ContainsFunc(items, func(item evidence.Item) bool { return w.count(item) == 0 })
+	})
 	w.Tap(func(_, _ roster.ID, m wire.Message) bool {
 		if m.Kind == wire.Request && !m.Routed {
 			appealed[gossip.ID(m.Body)] = true

@@ -3,6 +3,8 @@
 package ambush
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -21,6 +23,7 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -524,4 +527,58 @@ func TestLiarsPayForTheOldCampaignsThatTheyRenew(t *testing.T) {
 		t.Errorf("5 s after its delivery a campaign is %v", a.verdicts(item, a.honest...))
 	}
 	a.await("it to be shown", a.lease(), func() bool { flood(); return a.flagged(item, a.honest...) })
+}
+
+// Only the newcomers and one founder are left. That founder could keep the old committees' reports from them.
+func TestANewcomerGivesNoTallyThroughTooFewOldMembers(t *testing.T) {
+	w := newTown(t, 6, 20*time.Second)
+	keys := []*sig.PrivateKey{sig.FromSeed([32]byte{1}), sig.FromSeed([32]byte{2}), sig.FromSeed([32]byte{3}), sig.FromSeed([32]byte{4})}
+	leavers := w.Roster.IDs()[1:]
+	next := w.Next(3, func(d *roster.Draft) {
+		for i, key := range keys {
+			d.Join(key.Public(), w.Version.Network.VoteKey(key), fmt.Sprintf("newcomer%d.invalid:7400", i))
+		}
+		for _, id := range leavers {
+			rulestest.Must(0, d.Leave(id))
+		}
+	})
+	w.change(next)
+	var newcomer roster.ID
+	for _, key := range keys {
+		newcomer = w.add(key, w.Roster, next.Roster)
+	}
+	item := w.claimAt(0)
+	w.run(w.Genesis.StartOf(4).Sub(w.wall()) + 5*time.Second)
+	if _, err := w.peers[newcomer].AskTally(w.now(newcomer), item, 4); !errors.Is(err, peer.ErrEpochGone) {
+		t.Errorf("it should refuse, and says %v", err)
+	}
+	w.run(w.Genesis.StartOf(10).Sub(w.wall()) + 5*time.Second)
+	if w.save(item, 0); w.tally(newcomer, item, 10).Count != 1 {
+		t.Error("it gives no count once the old version has closed")
+	}
+}
+
+// Claims are drawn, so the next version's home saves them an epoch early. In that epoch it loses its disks, but for one member that stays down.
+func TestANewHomeThatIsWipedBeforeItsFirstEpochSignsNoLowCount(t *testing.T) {
+	w := newTown(t, 48, 20*time.Second, func(s *roster.Sizes) { s.Sample = 40 })
+	next := w.Next(3, func(d *roster.Draft) { d.Sizes = w.Roster.Sizes })
+	w.change(next)
+	item := w.claimAt(0)
+	home := next.Layout.Members(next.Assign(item).Home)
+	outside := w.others(2, home)
+	w.run(21*time.Second - w.elapsed)
+	w.deliver(item, outside[0])
+	w.await("the new home's receipt", 5*time.Second, func() bool {
+		r, _ := w.peers[outside[0]].Report(item, 3)
+		return r.State == peer.Saved && r.RosterVersion == 2
+	})
+	w.kill(outside[0], home[0])
+	w.wipe(home[1:]...)
+	w.run(48*time.Second - w.elapsed)
+	w.ask(outside[1], item, 3)
+	w.wantNoLowCount(outside[1], nil, home...)
+	w.run(65*time.Second - w.elapsed)
+	if got := w.tally(outside[1], item, 4); !got.Majority {
+		t.Error("the new home gives no count of its second epoch")
+	}
 }

@@ -600,31 +600,6 @@ func TestALateVersionsHomeSignsNoLowCountWhileTheOldOneWaitsForItsLastMember(t *
 	}
 }
 
-// Claims are drawn, so the next version's home saves them an epoch early. In that epoch it loses its disks, but for one member that stays down.
-func TestANewHomeThatIsWipedBeforeItsFirstEpochSignsNoLowCount(t *testing.T) {
-	w := newTown(t, 48, 20*time.Second, func(s *roster.Sizes) { s.Sample = 40 })
-	next := w.Next(3, func(d *roster.Draft) { d.Sizes = w.Roster.Sizes })
-	w.change(next)
-	item := w.claimAt(0)
-	home := next.Layout.Members(next.Assign(item).Home)
-	outside := w.others(2, home)
-	w.run(21*time.Second - w.elapsed)
-	w.deliver(item, outside[0])
-	w.await("the new home's receipt", 5*time.Second, func() bool {
-		r, _ := w.peers[outside[0]].Report(item, 3)
-		return r.State == peer.Saved && r.RosterVersion == 2
-	})
-	w.kill(outside[0], home[0])
-	w.wipe(home[1:]...)
-	w.run(48*time.Second - w.elapsed)
-	w.ask(outside[1], item, 3)
-	w.wantNoLowCount(outside[1], nil, home...)
-	w.run(65*time.Second - w.elapsed)
-	if got := w.tally(outside[1], item, 4); !got.Majority {
-		t.Error("the new home gives no count of its second epoch")
-	}
-}
-
 // All come back from backups but for one signer, whose mates start late. Most of their neighbours are not the signer's, and so await nobody.
 func TestAHomeFromBackupsTakesNoEarlyWordOfPeersThatAwaitedNobody(t *testing.T) {
 	w := newTown(t, 140, 10*time.Second, func(s *roster.Sizes) { s.Links, s.CommitteeSize = 20, 7 })

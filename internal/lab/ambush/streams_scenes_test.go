@@ -3,6 +3,7 @@
 package ambush
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/plane"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -358,4 +360,62 @@ func TestRequestsForOldShelvesFreezeNoMember(t *testing.T) {
 		}
 	}
 	t.Logf("the liar was sent %d kB", served.Bytes/1000)
+}
+
+// Only the newcomers and one founder are left. That founder keeps from them a report that the leavers saved.
+func TestANewcomerGivesNoTallyThroughTooFewOldMembers(t *testing.T) {
+	const founder, holder = 0, 1
+	w := newTown(t, 6, 20*time.Second)
+	keys := lo.Times(4, func(i int) *sig.PrivateKey { return sig.FromSeed([32]byte{byte(1 + i)}) })
+	leavers := w.Roster.IDs()[1:]
+	next := w.Next(3, func(d *roster.Draft) {
+		for i, key := range keys {
+			d.Join(key.Public(), w.Version.Network.VoteKey(key), fmt.Sprintf("newcomer%d.invalid:7400", i))
+		}
+		for _, id := range leavers {
+			rulestest.Must(0, d.Leave(id))
+		}
+	})
+	w.change(next)
+	newcomers := lo.Map(keys, func(key *sig.PrivateKey, _ int) roster.ID { return w.add(key, w.Roster, next.Roster) })
+	item := w.claimAt(0)
+	w.keepFrom(item, append(slices.Clone(newcomers), founder)...)
+	w.runInto(2, 10*time.Second)
+	w.save(item, holder)
+	w.runInto(3, 5*time.Second)
+	w.kill(leavers...)
+	w.LiftAll()
+	for w.epoch() < 6 {
+		w.run(5 * time.Second)
+		asker := w.peers[newcomers[0]]
+		asker.tallies = nil
+		if _, err := asker.AskTally(w.now(asker.id), item, 3); err == nil && w.answer(asker.id).Majority && w.answer(asker.id).Count == 0 {
+			t.Fatalf("at %v one report is saved, and a tally of 0 is not stale", w.elapsed)
+		}
+	}
+	w.runInto(10, 5*time.Second)
+	if w.save(item, founder); !w.tally(newcomers[0], item, 10).Majority {
+		t.Error("it gives no count once the old version has closed")
+	}
+}
+
+// A report is saved in the last epoch of a version. Then the next version's home loses its disks, but for one member that stays down.
+func TestANewHomeThatIsWipedBeforeItsFirstEpochSignsNoLowCount(t *testing.T) {
+	w := newTown(t, 48, 20*time.Second, func(s *roster.Sizes) { s.Sample = 40 })
+	next := w.Next(3, func(d *roster.Draft) { d.Sizes = w.Roster.Sizes })
+	w.change(next)
+	item := w.claimAt(0)
+	home := next.Layout.Members(next.Assign(item).Home)
+	outside := w.others(2, home)
+	w.run(21*time.Second - w.elapsed)
+	w.save(item, outside[0])
+	w.kill(outside[0], home[0])
+	w.wipe(home[1:]...)
+	w.run(48*time.Second - w.elapsed)
+	w.ask(outside[1], item, 3)
+	w.wantNoLowCount(outside[1], nil, home...)
+	w.run(65*time.Second - w.elapsed)
+	if got := w.tally(outside[1], item, 4); !got.Majority {
+		t.Error("the new home gives no count of its second epoch")
+	}
 }
