@@ -259,6 +259,12 @@ They are in files tagged `!streams`, and run there unchanged. A successor in `de
 `sim.TestAllThatIsConfirmedInALastingOverloadIsListed` is new, and runs only under `streams`. The old plane lost nothing in it, but at five times its load, with a window, it accepted 4,899 copies where the test needs 7,000.
 At five and twenty times, only 4% to 15% of the campaigns were confirmed by all five holders together, and only those are judged.
 
+### Package `peer`'s own tests
+
+Their floods and forgeries are Asks under `streams`; as they were, the new plane would have refused them unread. The transcripts `fingerprint`, `full-queue` and `forgery` have a copy for each plane.
+Two are **easier** there, by design: forgeries in an Ask earn no ban, and in `TestACarrierPassesOnOnlyWhatIsTrueAndOnItsPath` a carrier passes them on. Nothing false is listed.
+`TestCopiesKeepNoBatchBack` goes with the old plane, since no message has a holder send copies any more.
+
 ### The keepers' scenes
 
 Package `window` goes too, and its scenes of lost disks were the only ones of their kind. `ambush/keeping_test.go` has them on whole peers, under both planes, and judges every signed count and every tally.

@@ -1,13 +1,11 @@
 package peer_test
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
-	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -18,7 +16,8 @@ func TestRetriesInAnothersNameKeepNoReceiptBack(t *testing.T) {
 	a := newAmbush(t, seven, liar)
 	holder := a.honest[0]
 	// The liar learns of a report from its first path, and outruns it on the others.
-	retries := wire.Message{Kind: wire.Retries, Period: seven.Period(1), Body: seven.ReportAt(itemOf(1), holder.id, a.wall).Pack(nil)}
+	retries := firstTry(seven.Period(1), seven.ReportAt(itemOf(1), holder.id, a.wall).Pack(nil))
+	retries.Kind = wire.Retries
 	check(t, a.observe(holder, itemOf(1)))
 	a.hears = func(_, _ roster.ID, m wire.Message) bool { return m.Routed }
 	a.acts = func() {
@@ -41,32 +40,6 @@ func TestCarriedRecountsKeepNoBatchBack(t *testing.T) {
 		for i, carrier := range a.honest {
 			for k := range 30 {
 				a.inject(liar, carrier.id, recount.Along(a.seatOf(carrier.id), liar, a.honest[(i+1+k%2)%len(a.honest)].id))
-			}
-		}
-	}
-	a.pass(30 * time.Second)
-	check(t, a.observe(a.honest[0], itemOf(1)))
-	if !a.within(params.BatchEvery(rulestest.Epoch)+time.Second, func() bool { return a.saved(a.honest[0], 1) }) {
-		t.Error("the report is not saved by the first batch")
-	}
-}
-
-// A liar tells each member that its mates lack a report, again and again. The copies go on the links that its batches need.
-func TestCopiesKeepNoBatchBack(t *testing.T) {
-	const liar = 6
-	a := newAmbush(t, seven, liar, 5)
-	for _, n := range a.honest {
-		check(t, a.observe(n, itemOf(2)))
-	}
-	a.hears = func(_, _ roster.ID, m wire.Message) bool { return m.Kind == wire.Batch || m.Routed }
-	a.acts = func() {
-		for i, holder := range a.honest {
-			own, _ := holder.Report(itemOf(2), 1)
-			terms := bytes.Repeat(rules.AppendTerm(nil, rules.SumTerm(own.Report)), rules.MaxBatchReports)
-			missing := wire.Message{Kind: wire.Missing, Period: seven.Period(1), Body: rules.Missing{Terms: terms}.Pack()}
-			for k := range 2 {
-				mate := a.honest[(i+1+k)%len(a.honest)]
-				a.inject(liar, holder.id, missing.Along(a.seatOf(mate.id), liar, holder.id))
 			}
 		}
 	}

@@ -131,7 +131,7 @@ func TestACarrierPassesOnOnlyWhatIsTrueAndOnItsPath(t *testing.T) {
 	proof, forged := thirty.Proof(item, 4, 1), thirty.Proof(item, 4, 1)
 	forged.Reports[3] = rulestest.Forged(forged.Reports[3])
 	reports := func(p rules.Proof) wire.Message {
-		return wire.Message{Kind: wire.Reports, Period: thirty.Period(1), Body: evidence.PackAll(p.Reports)}
+		return firstTry(thirty.Period(1), evidence.PackAll(p.Reports))
 	}
 	for name, tc := range map[string]struct {
 		from   roster.ID
@@ -140,7 +140,7 @@ func TestACarrierPassesOnOnlyWhatIsTrueAndOnItsPath(t *testing.T) {
 	}{
 		"true reports":              {origin, reports(proof), true},
 		"a true proof":              {origin, thirty.Message(proof, 1), true},
-		"a forged report":           {origin, reports(forged), false},
+		"a forged report":           {origin, reports(forged), countingPlane == "streams"}, // There only its end verifies it.
 		"a forged proof":            {origin, thirty.Message(forged, 1), false},
 		"reports from off the path": {offPath, reports(proof), false},
 	} {

@@ -40,7 +40,7 @@ func TestTranscripts(t *testing.T) {
 			"heal":      func(*transcript.Command) { s.cut = nil; s.relink() },
 			"fail-disk": func(c *transcript.Command) { s.nodes[c.Int("1", 0)].syncErr = errors.New("no space") },
 		}
-	})
+	}, countingPlane)
 }
 
 func (s *stage) found(c *transcript.Command) {
@@ -162,7 +162,7 @@ func (s *stage) flood(c *transcript.Command) {
 
 func (s *stage) reports(from, to roster.ID, body []byte) wire.Message {
 	place, _ := s.net.Layout.Place(to)
-	return wire.Message{Kind: wire.Reports, Period: s.net.Period(s.net.Genesis.EpochAt(s.wall)), Body: body}.Along(place.Seat, from, to)
+	return firstTry(s.net.Period(s.net.Genesis.EpochAt(s.wall)), body).Along(place.Seat, from, to)
 }
 
 // forge ITEM has peer from=N send peers a false report in every holder's name.
