@@ -223,6 +223,9 @@ Nobody has yet given this section a second reading.
 | `TestARestartedCommitteeGivesAReceiptFromItsLog` | No report may be sent again. Names may |
 | `TestASavedReportOutlivesACrashJustAfter`, `TestLiarsWhoHoldUpAFetchGetNoLowCount` | For the set-up, a client waits for the receipt in the first, and the member hears no seal in the second |
 | `TestATallyHasAReportWhoseHonestKeepersAreDown` (P16), in both planes | Its set-up may take 20 s for the receipt, and not 2 |
+| `TestWhatAVersionSavedIsShownThoughItLapsedBeforeThatBegan` | **Easier:** its holders keep their disks, since nothing is saved under a version that has not begun |
+| `TestOneTrueReportCarriesNoRepeatsWithIt`, `TestQuestionsCannotFillTheLinksOfACommittee` | New reports may travel together in the first. The second measures from the first answer on |
+| `smuggling` | A liar first brings 256 true reports, and not four, to be trusted |
 | `TestAHolderRefilesItsClaimAsItsKeyChanges` | Its report must stay saved and be in the tally. It needs no receipt under the new version |
 | `TestAJuryThatStallsBelowTheBarCannotHideBehindDecoys` (Q4), in both planes | It waits for the first listings. Under `streams` they took over 3 s, and the attack then missed |
 | `TestOneLiarCannotHideAFailedHome`, in both planes | The liar also loses the item's shares and batches |
@@ -249,7 +252,7 @@ They are in files tagged `!streams`, and run there unchanged. A successor in `de
 | `TestForgeriesAreNotPassedOnAmongMates` | forgeries fill no disk, and count for nothing | `TestFewForgeriesArePassedOnAmongMates`. **Easier:** by design some are passed on, up to 128 for each of a liar's links |
 | `TestHoldersDoNotRefillAMemberWhoseMatesAreDoingSo` | a refill is sent once | `TestAWipedMemberIsSentEachReportAboutOnce` |
 | `TestNothingIsHandedOverForAHolderThatSeesToItsReports` | a version moves no more than it must | `TestAVersionSendsNoReportToAPeerThatHasIt` |
-| `TestReportsThatSlideForNothingAreNotBatched` | a third committee does not keep everything | `TestNoReportTakesADetourWhileItsHomeIsUp` |
+| `TestReportsThatSlideForNothingAreNotBatched` | a third committee does not keep everything | `TestReportsThatTakeADetourForNothingAreNotShared` |
 | `TestOnlyATrueRenewalCompletesACount` | a false old report completes no count | `TestOnlyATrueOldReportCompletesACount`, less the two cases of a renewal's own marks |
 | `TestLiarsPayForTheOldCampaignsThatTheyRenew` | liars cannot list old mail for nothing | `TestLiarsCannotListOldMailAtItsHoldersExpense` |
 | `TestSummariesFreezeNoMember` | one frame freezes no tick | `TestRequestsForOldShelvesFreezeNoMember` |

@@ -311,8 +311,12 @@ func TestCopiesThatMetWithinTheWindowAreListedAfterACutThatOutlastsIt(t *testing
 func TestWhatAVersionSavedIsShownThoughItLapsedBeforeThatBegan(t *testing.T) {
 	w, _, five, rest := crossing{joins: true, madeInCut: true}.play(t)
 	item, holders, all := w.claimAt(0), rest[1:5], slices.Concat(five, rest)
-	w.save(item, holders...)
-	w.wipe(holders...)
+	if oldPlane {
+		w.save(item, holders...)
+		w.wipe(holders...)
+	} else { // Streams save nothing under a version that has not begun.
+		w.deliver(item, holders...)
+	}
 	w.run(7 * w.Genesis.Epoch)
 	w.parted = nil
 	w.relink()

@@ -20,6 +20,9 @@ import (
 
 const oldPlane = true
 
+// trustedAfter is how many true reports a link must bring, for most of its next ones to go unverified.
+const trustedAfter = 4
+
 // sealWait is for how long a member may put off storing what it is asked to sign for.
 const sealWait = 0
 

@@ -143,6 +143,9 @@ func TestQuestionsCannotFillTheLinksOfACommittee(t *testing.T) {
 		}
 		n.say(from, n.message(wire.Question, question{Nonce: nonce, Item: item}.Pack()).Along(path, liar, member), member)
 	}
+	if !oldPlane { // The answers wait for Levels, and are then all due at once.
+		n.await("an answer", peer.TallyTimeout, func() bool { return *toLiar > 1<<10 })
+	}
 	if n.run(step); *toLiar == 0 || max(*toMate, *toLiar) > 512<<10 {
 		t.Errorf("the answers put %d bytes on the link to a mate, and %d on that to the asker", *toMate, *toLiar)
 	}

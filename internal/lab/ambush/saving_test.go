@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -149,7 +151,8 @@ func TestOneTrueReportCarriesNoRepeatsWithIt(t *testing.T) {
 	old := n.deliverOne(n.item(evidence.Stamp, 0), liar)
 	n.run(8 * time.Second)
 	n.Watch(scene.Batches).Do(func(from, to roster.ID, m wire.Message) {
-		if len(reportsIn(m)) > 1 {
+		digests := lo.Map(append(reportsIn(m), old), func(r evidence.Report, _ int) [32]byte { return r.Digest() })
+		if oldPlane && len(reportsIn(m)) > 1 || len(lo.FindDuplicates(digests)) > 0 { // Streams send several new ones together.
 			t.Fatalf("member %d passed repeats on to %d", from, to)
 		}
 	})

@@ -22,7 +22,7 @@ func (w *world) smuggle(liar roster.ID, item evidence.Item, victims ...roster.ID
 		}
 		return reports
 	}
-	for range 4 {
+	for range trustedAfter {
 		w.say(liar, w.packed(scene.Shares, w.report(w.item(evidence.Stamp, w.committee(liar)), liar)), mates...)
 	}
 	w.run(step)
@@ -70,7 +70,7 @@ func TestADripOfForgeriesHoldsNoCountDown(t *testing.T) {
 	}
 	keepers := []int{w.Assign(item).Home, w.Assign(item).Committee(1)}
 	for _, liar := range w.liars {
-		for _, committee := range slices.Concat(keepers, keepers) {
+		for _, committee := range slices.Repeat(keepers, trustedAfter/2) {
 			toCommittee(committee, liar, w.report(w.item(evidence.Stamp, committee), liar))
 		}
 	}

@@ -213,20 +213,6 @@ func TestAVersionSendsNoReportToAPeerThatHasIt(t *testing.T) {
 	}
 }
 
-// A third of the twin is down, and the home lists the item. The next choice must not become a third keeper of everything.
-func TestNoReportTakesADetourWhileItsHomeIsUp(t *testing.T) {
-	w := newTown(t, 130, 20*time.Second)
-	item := w.claimAt(0)
-	twin, next := w.Layout.Members(w.Assign(item).Committee(1)), w.Layout.Members(w.Assign(item).Committee(2))
-	holders := w.others(8, twin, next)
-	w.kill(twin[:len(twin)/3]...)
-	w.save(item, holders...)
-	w.runEpochs(2)
-	if kept := lo.SumBy(next, func(id roster.ID) int { return w.status(id).TalliedReports }); kept > 0 {
-		t.Errorf("the next choice keeps %d reports", kept)
-	}
-}
-
 // A third of the peers ask a busy relay to serve them everything again, as often as it will listen. A home and its twin lose their disks meanwhile.
 func TestLiarsWhoSayThatTheyLackEverythingCostLittleAndHideNothing(t *testing.T) {
 	const perSecond = 100
@@ -417,5 +403,20 @@ func TestANewHomeThatIsWipedBeforeItsFirstEpochSignsNoLowCount(t *testing.T) {
 	w.run(65*time.Second - w.elapsed)
 	if got := w.tally(outside[1], item, 4); !got.Majority {
 		t.Error("the new home gives no count of its second epoch")
+	}
+}
+
+// A third of the twin is down, and the home lists the item. The next choice must not become a third keeper of everything.
+func TestReportsThatTakeADetourForNothingAreNotShared(t *testing.T) {
+	w := newTown(t, 130, 20*time.Second)
+	item := w.claimAt(0)
+	twin, next := w.Layout.Members(w.Assign(item).Committee(1)), w.Layout.Members(w.Assign(item).Committee(2))
+	holders := w.others(8, twin, next)
+	w.kill(twin[:len(twin)/3]...)
+	shares := w.Watch(scene.Shares|scene.Batches, scene.From(next...), scene.To(next...)).MayBeIdle()
+	w.save(item, holders...)
+	w.runEpochs(2)
+	if shares.Count > 0 {
+		t.Errorf("the next choice keeps %d reports, and sent %d shares", lo.SumBy(next, func(id roster.ID) int { return w.status(id).TalliedReports }), shares.Count)
 	}
 }

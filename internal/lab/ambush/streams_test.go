@@ -3,12 +3,14 @@
 package ambush
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
 	"github.com/samber/lo"
 
 	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/plane"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/lab/splice"
@@ -21,6 +23,9 @@ import (
 // This file has all that the scenes know of the messages of the counting plane of streams.
 
 const oldPlane = false
+
+// trustedAfter is how many true reports a link must bring, for most of its next ones to go unverified.
+const trustedAfter = 4 * params.SpotOdds
 
 // sealWait is for how long a member may put off storing what it is asked to sign for.
 const sealWait = 2 * time.Second
@@ -83,9 +88,9 @@ func (t *taps) tapHeard(from, to roster.ID, m *wire.Message) bool {
 
 // tapSaid says whether a message goes on as it is. It turns what carrying has made into pages.
 func (t *taps) tapSaid(from, to roster.ID, m wire.Message) bool {
-	if m.Kind == toStream {
-		lane, marks := plane.Lane(m.Body[0]), plane.Marks(m.Body[1])
-		rows := lo.Map(rulestest.Must(evidence.Unpack(m.Body[2:])), func(r evidence.Report, _ int) plane.Row { return plane.Row{Marks: marks, Report: r} })
+	if body, forged := bytes.CutPrefix(m.Body, []byte(toStream)); forged {
+		lane, marks := plane.Lane(body[0]), plane.Marks(body[1])
+		rows := lo.Map(rulestest.Must(evidence.Unpack(body[2:])), func(r evidence.Report, _ int) plane.Row { return plane.Row{Marks: marks, Report: r} })
 		t.tamper(from, to).Forge(m.Period, lane, rows...)
 		return false
 	}
@@ -104,11 +109,11 @@ func (t *taps) flushTaps(send func(from, to roster.ID, frame []byte) error) {
 	}
 }
 
-// toStream is no kind of the protocol. It is for reports that a liar adds to its stream: a lane, their marks, and the reports.
-const toStream = wire.Kinds + 1
+// toStream begins a body that is no part of the protocol: a lane, some marks, and the reports that a liar adds to its stream with those.
+const toStream = "to the stream"
 
 func streaming(lane plane.Lane, marks plane.Marks, shelf wire.Period, reports []evidence.Report) wire.Message {
-	return wire.Message{Kind: toStream, Period: shelf, Body: append([]byte{byte(lane), byte(marks)}, evidence.PackAll(reports)...)}
+	return wire.Message{Kind: plane.Page, Period: shelf, Body: slices.Concat([]byte(toStream), []byte{byte(lane), byte(marks)}, evidence.PackAll(reports))}
 }
 
 // carrying returns the message that serves one purpose with some reports. Unless it is an Ask, only say can send it.
