@@ -33,6 +33,7 @@ type counting struct {
 	countedSeat role.Seat
 	answered    []Tally
 	resigning   resigning
+	proved      proved
 	strain      strain
 	room        room
 }
@@ -40,6 +41,8 @@ type counting struct {
 // counters are a term's roles in the plane. They are unset if the peer is not on its roster.
 type counters struct {
 	prover *prover.Prover
+	// knows says whether a juror need not verify a report of some epoch, since the plane has.
+	knows func(epoch uint64, r evidence.Report) bool
 }
 
 // openCounting comes before the log is replayed.
@@ -50,6 +53,8 @@ func (p *Peer) replayCounting(m wire.Message, _ store.Ref) {
 	switch {
 	case m.Kind == wire.Observation && m.Version == 0:
 		p.replayUndated(m)
+	case m.Kind == provedNote:
+		p.proved.replay(m)
 	case m.Kind == signerNote:
 		p.resigning.signer = string(m.Body)
 	}
@@ -59,6 +64,9 @@ func (p *Peer) replayCounting(m wire.Message, _ store.Ref) {
 func (p *Peer) startCounting() (err error) {
 	if p.shelves, err = shelf.Open(p.disk); err != nil {
 		return fmt.Errorf("opening the shelves: %w", err)
+	}
+	if p.memory.late {
+		p.proved.born = max(1, p.proved.born)
 	}
 	p.plane = plane.New(plane.Config{
 		Disk: p.disk, Shelves: p.shelves, Links: p.links, Random: p.random,
@@ -107,6 +115,9 @@ func (p *Peer) seatCounters(t *term) {
 		truths, _ := p.plane.Truths(reports)
 		return truths
 	}
+	t.knows = func(epoch uint64, r evidence.Report) bool {
+		return t == p.counted && p.plane.Knows(r) && t.rules.MayProve(r, epoch, p.now.Epoch+1)
+	}
 	t.prover = prover.New(t.seat, p.shelves, truths, p.feed.List)
 }
 
@@ -115,6 +126,12 @@ func (p *Peer) adopt() {
 	t := cmp.Or(p.open(max(p.inForce().version(), p.plane.Version())), p.inForce())
 	if t == p.counted && t.seat == p.countedSeat {
 		return
+	}
+	if p.counted != nil && p.counted.seated() {
+		p.proved.settled = p.counted.prover.Settled(p.now)
+	}
+	if t.seated() {
+		t.prover.SettledBefore = p.proved.settled
 	}
 	p.counted, p.countedSeat = t, t.seat
 	seat := t.seat
@@ -128,6 +145,7 @@ func (p *Peer) tendMail() {
 	p.adopt()
 	p.dateClaims()
 	p.resign()
+	p.noteProved()
 }
 
 // tickCounting is the turn of every role, in the order of a fingerprint's way.
@@ -141,6 +159,7 @@ func (p *Peer) tickCounting() {
 	p.answered = append(p.answered, out.Tallies...)
 	for t := range p.seatedTerms {
 		t.prover.InForce, t.prover.Unsound = t == p.counted, !p.feed.Verdict.Sound
+		t.prover.RemembersFrom = p.remembersFrom()
 		p.tickListing(t)
 	}
 	if p.memory.founding && p.current {
@@ -272,7 +291,6 @@ func (p *Peer) missedFrom(roster.ID)   {}
 func (p *Peer) isClosing(t *term) bool { return t == p.counted }
 func (p *Peer) firstUnproved() uint64  { return math.MaxUint64 }
 
-func (t *term) followMate(roster.ID)               {}
-func (t *term) batches() *gossip.Set               { return nil }
-func (t *term) knows(uint64, evidence.Report) bool { return false }
-func (t *term) awaitsSuccessor(rules.Proof) bool   { return false }
+func (t *term) followMate(roster.ID)             {}
+func (t *term) batches() *gossip.Set             { return nil }
+func (t *term) awaitsSuccessor(rules.Proof) bool { return false }

@@ -30,9 +30,10 @@ type room struct {
 func (p *Peer) Screen(now clock.Time, batch []evidence.Item, waiting int) error {
 	p.advance(now)
 	counted, r := p.plane.Status(), &p.room
-	p.earn(counted.Saved)
+	outruns := p.now.Connected && p.counted.seated() && p.counted.prover.Outruns()
+	p.earn(counted.Saved, outruns)
 	shut := p.stuffed() || p.owesFirst()
-	if !shut && !p.isBackedUp(counted.Unsaved+waiting) {
+	if !shut && !outruns && !p.isBackedUp(counted.Unsaved+waiting) {
 		return nil
 	}
 	news := lo.CountBy(batch, func(item evidence.Item) bool { return item != "" && !p.holds(nil, item, p.now.Epoch) })
@@ -42,13 +43,21 @@ func (p *Peer) Screen(now clock.Time, batch []evidence.Item, waiting int) error 
 	}
 	p.counts.refusedMail++
 	r.refusedUntil = now.Mono + params.PressedFor
+	if p.now.Crowded && len(batch) > MailPerTurn {
+		return &Refusal{Delay: lo.Ternary(p.now.Pressed, params.LongestDelay, params.RelayTurn/4)}
+	}
 	return &Refusal{}
 }
 
-func (p *Peer) earn(saved uint64) {
+// earn counts no receipts while the peer's items outrun the juries. Those are then the limit.
+func (p *Peer) earn(saved uint64, outruns bool) {
 	r, v := &p.room, p.counted.rules
 	least := params.LeastPaceShare * float64(v.Roster.Sizes.PlannedMail) * (p.now.Mono - r.earnedAt).Seconds()
-	r.earned = min(params.MailPerSecond, r.earned+max(least, float64(saved-r.saved)/2))
+	if outruns {
+		r.earned = min(MailPerTurn, r.earned+least)
+	} else {
+		r.earned = min(params.MailPerSecond, r.earned+max(least, float64(saved-r.saved)/2))
+	}
 	r.earnedAt, r.saved = p.now.Mono, saved
 }
 
@@ -66,9 +75,6 @@ func (p *Peer) isBackedUp(unsaved int) bool {
 	}
 	late, taken := p.plane.Late(plane.SealLife)
 	if late > max(params.MailPerSecond, taken/2) && p.now.Mono > p.cutAt+plane.SealLife {
-		return true
-	}
-	if p.counted.seated() && p.counted.prover.Outruns() {
 		return true
 	}
 	unlisted := p.unlisted()

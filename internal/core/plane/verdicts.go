@@ -24,6 +24,12 @@ func (v *verdicts) note(digest [32]byte, isTrue bool) {
 	v.newer[digest] = isTrue
 }
 
+// Knows says whether a report has lately been found true.
+func (p *Plane) Knows(r evidence.Report) bool {
+	isTrue, _ := p.verdicts.recall(r.Digest())
+	return isTrue
+}
+
 // Truths says of each report whether it is true, and returns the work of finding out.
 func (p *Plane) Truths(reports []evidence.Report) (truths []bool, work params.Work) {
 	truths = make([]bool, len(reports))

@@ -20,16 +20,16 @@ import (
 )
 
 // The share is between these parts of what the committee is planned to prove.
-const leastFloodShare, mostFloodShare = 1.0 / 16, 2.0
+const leastFloodShare, mostFloodShare = 1.0 / 16, 3.0
 
 type flood struct {
 	// presence has a level for each holder, which is in how many items with enough holders it has lately been.
 	presence *flow.Ration
 	need     int
-	queue    *flow.Ranked[*turn]
+	// First listings and recounts have half of the share each, so that neither crowds the other out.
+	firsts, recounts rationed
 
 	planned, share float64
-	proofs         flow.Bucket
 	setAt          time.Duration
 	// harmsUntil is an epoch after another item was last slow to be listed.
 	harmsUntil time.Duration
@@ -39,8 +39,8 @@ func newFlood(seat role.Seat, planned float64) flood {
 	need := seat.Sizes().Need
 	return flood{
 		presence: flow.NewRation(planned, seat.Rules.Roster.Len(), need, seat.EpochLength()), need: need,
-		queue:   flow.NewRanked[*turn](params.WaitingBytes),
-		planned: planned, share: mostFloodShare, proofs: flow.NewBucket(mostFloodShare*planned, 1+mostFloodShare*planned),
+		firsts: newRationed(mostFloodShare * planned / 2), recounts: newRationed(mostFloodShare * planned / 2),
+		planned: planned, share: mostFloodShare,
 	}
 }
 
@@ -67,7 +67,9 @@ func (f *flood) tick(now role.Moment) {
 	harms := now.Mono < f.harmsUntil && (now.Pressed || now.Crowded)
 	f.share *= lo.Ternary(harms, 0.5, growth)
 	f.share, f.setAt = lo.Clamp(f.share, leastFloodShare, mostFloodShare), now.Mono
-	f.proofs.Resize(now.Mono, f.share*f.planned, 1+f.share*f.planned)
+	rate := f.share * f.planned / 2
+	f.firsts.proofs.Resize(now.Mono, rate, 1+rate)
+	f.recounts.proofs.Resize(now.Mono, rate, 1+rate)
 }
 
 // notePresence comes before a growth is watched. An item's first holders cause none, and may be the same ones every time.

@@ -34,14 +34,37 @@ func (p *Prover) juryEpoch(now role.Moment, countedIn uint64) uint64 {
 	return max(now.Epoch, countedIn, p.seat.Rules.Roster.FromEpoch)
 }
 
-// prove returns a proof, or an offer of it, for each committee of the item's jury, on each path that this member serves.
-func (p *Prover) prove(now role.Moment, d dossier, next plan, juries func(uint64) []*rules.Jury) (out []wire.Message) {
+// A letter is a proof, or an offer of it, for each committee of the item's jury, on each path that this member serves.
+type letter struct {
+	*watch
+	messages []wire.Message
+	// unverified has the reports of a proof, and is empty for an offer.
+	unverified []row
+}
+
+// post returns the messages of some letters. It verifies all their proofs together, which saves a third.
+func (p *Prover) post(now role.Moment, letters []letter) (out []wire.Message) {
+	truths := p.truths(reportsOf(lo.FlatMap(letters, func(l letter, _ int) []row { return l.unverified })))
+	for _, l := range letters {
+		if l.weed(l.unverified, truths) {
+			out = append(out, l.messages...)
+		} else {
+			l.tries = 0
+			p.reviewBy(now, l.watch, now.Mono)
+		}
+		truths = truths[len(l.unverified):]
+	}
+	return out
+}
+
+// prove returns a plan's letter.
+func (p *Prover) prove(now role.Moment, d dossier, next plan, juries func(uint64) []*rules.Jury) letter {
 	v, w := p.seat.Rules, d.watch
 	again := w.sent == next.Entry
 	unasked := w.tries == 0 && !again && p.deference(w.item) == 0 && !next.late && (next.urgent() || !now.Pressed && p.Silent == 0)
 	sitting := juries(p.noteTry(now, w, next, again))
 	if sitting == nil {
-		return nil
+		return letter{watch: w}
 	}
 	jury, payers := sitting[v.Assign(w.item).Jury], payersOf(next.named)
 	if !next.doubtful { // What may be a repeat makes nobody loud.
@@ -55,7 +78,13 @@ func (p *Prover) prove(now role.Moment, d dossier, next plan, juries func(uint64
 		w.firstSentAt = now.Mono
 	}
 	w.offer = offer{payers: slices.Sorted(slices.Values(payers)), juryEpoch: jury.Epoch}
-	m := p.message(d, next, unasked && !loud)
+	out, m := letter{watch: w, unverified: rowsOf(next.named)}, wire.Message{}
+	if unasked && !loud && len(out.unverified)*evidence.Bytes <= params.LongBytes {
+		m = v.Message(proofWith(w.item, next.CountedIn, out.unverified), jury.Epoch)
+	}
+	if m.Body == nil || len(m.Body) > params.LongBytes {
+		m, out.unverified = p.offerOf(w, next), nil
+	}
 	m.Lazy, m.Loud = !next.urgent(), loud
 
 	committees := jury.Committees
@@ -69,7 +98,7 @@ func (p *Prover) prove(now role.Moment, d dossier, next plan, juries func(uint64
 		for _, path := range p.seat.Router.Serves {
 			if juror := v.Layout.At(committee, path); path < v.Layout.Size(committee) {
 				w.offer.unserved = append(w.offer.unserved, juror)
-				out = append(out, m.Along(path, p.seat.Self, juror))
+				out.messages = append(out.messages, m.Along(path, p.seat.Self, juror))
 			}
 		}
 	}
@@ -109,15 +138,8 @@ func (p *Prover) noteTry(now role.Moment, w *watch, next plan, again bool) (jury
 	return juryEpoch
 }
 
-// message returns a plan's proof, or an offer of it.
-func (p *Prover) message(d dossier, next plan, unasked bool) wire.Message {
-	v, w, juryEpoch := p.seat.Rules, d.watch, d.offer.juryEpoch
-	if unasked && len(next.named)*evidence.Bytes <= params.LongBytes {
-		proof, isTrue := p.verified(w, next.CountedIn, next.named)
-		if m := v.Message(proof, juryEpoch); isTrue && len(m.Body) <= params.LongBytes {
-			return m
-		}
-	}
+func (p *Prover) offerOf(w *watch, next plan) wire.Message {
+	v, juryEpoch := p.seat.Rules, w.offer.juryEpoch
 	counted := next.Entry
 	counted.Count, _ = rules.CountOf(v, next.named, ticketOf)
 	oldest := lo.Min(lo.Map(rowsOf(next.named), func(r row, _ int) uint64 { return r.Epoch }))
@@ -135,20 +157,30 @@ func rowsOf(holders []holder) []row {
 	return lo.FlatMap(holders, func(h holder, _ int) []row { return h.rows })
 }
 
-// verified returns the proof that some holders give, and whether it is true. Their forgeries are not looked at again.
-func (p *Prover) verified(w *watch, countedIn uint64, named []holder) (proof rules.Proof, isTrue bool) {
-	rows := rowsOf(named)
-	reports := lo.Map(rows, func(r row, _ int) evidence.Report { return r.Report })
-	truths := p.truths(reports)
-	for i, r := range rows {
-		if !truths[i] {
-			w.spoiled = lo.Assign(w.spoiled, map[shelf.Place]bool{r.Place: true})
-			w.wait = nil // It may have been for a count that only forgeries gave.
-		}
-	}
-	slices.SortFunc(reports, rules.InProofOrder)
-	return rules.Proof{Item: w.item, CountedIn: countedIn, Reports: reports}, len(rows) > 0 && !slices.Contains(truths, false)
+func reportsOf(rows []row) []evidence.Report {
+	return lo.Map(rows, func(r row, _ int) evidence.Report { return r.Report })
 }
+
+func proofWith(item evidence.Item, countedIn uint64, rows []row) rules.Proof {
+	return rules.Proof{Item: item, CountedIn: countedIn, Reports: slices.SortedFunc(slices.Values(reportsOf(rows)), rules.InProofOrder)}
+}
+
+// weed takes the verdicts on some rows, and says whether all are true. The forgeries are not looked at again.
+func (w *watch) weed(rows []row, truths []bool) bool {
+	for i, r := range rows {
+		if truths[i] {
+			continue
+		}
+		if w.spoiled == nil {
+			w.spoiled = map[shelf.Place]bool{}
+		}
+		w.spoiled[r.Place] = true
+		w.wait = nil // It may have been for a count that only forgeries gave.
+	}
+	return !slices.Contains(truths[:len(rows)], false)
+}
+
+func (p *Prover) verify(w *watch, rows []row) bool { return w.weed(rows, p.truths(reportsOf(rows))) }
 
 // TakeRequest returns the proof that a juror requests, once for each offer, and how many rows it read.
 // One that names holders gets the best proof that those give. That is for this juror alone, which may be lying.
@@ -190,11 +222,10 @@ func (p *Prover) proofOf(w *watch, chosen []roster.ID) (_ rules.Proof, rows int)
 		if try > 0 && count <= p.list.Covered(w.item, countedIn) { // Only the forgeries were news.
 			break
 		}
-		proof, isTrue := p.verified(w, countedIn, named)
-		if rows += *d.read; isTrue {
-			return proof, rows
+		if rows += *d.read; named != nil && p.verify(w, rowsOf(named)) {
+			return proofWith(w.item, countedIn, rowsOf(named)), rows
 		}
-		p.verified(w, countedIn, all)
+		p.verify(w, rowsOf(all))
 		if w.tries == 1 { // Its next holder need not wait for a retry.
 			w.tries = 0
 		}

@@ -34,11 +34,14 @@ func (p *Prover) plan(now role.Moment, d dossier) (best plan, news bool) {
 	}
 	// An entry covers all earlier epochs. So one of those adds something only if it has more holders.
 	covered := p.seat.Sizes().Need - 1
-	for epoch, holders := range d.epochs(max(d.from, rules.Before(now.Epoch+2, rules.MaxLate))) {
+	for epoch, holders := range d.epochs(max(d.from, p.RemembersFrom, rules.Before(now.Epoch+2, rules.MaxLate))) {
 		if holders <= covered {
 			continue
 		}
 		next, adds := p.planFor(now, d, epoch)
+		if next.doubtful && epoch < d.unsettled {
+			continue
+		}
 		if next.first && !news {
 			return next, true
 		}

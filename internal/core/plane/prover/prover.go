@@ -6,7 +6,7 @@
 // One that is listed with less gets a recount now and then: at once if that makes a reported item popular.
 //
 // Invariant: what is proved depends only on the reports on the shelves and on the list's memory, and not on when either
-// came. So the prover logs nothing, and may forget any item: a sweep of the index finds it again.
+// came. So the prover may forget any item: a sweep of the index finds it again.
 //
 // An item is priced by its holders, from the index alone. None of its reports is read or verified until the ration lets it go.
 package prover
@@ -36,6 +36,12 @@ type Prover struct {
 	Silent uint64
 	// Unsound says that the peer may have lost entries that have not expired.
 	Unsound bool
+	// RemembersFrom is the first epoch of whose listings the peer's disk can know. It leaves earlier ones to those who
+	// were there. Otherwise a jury of newcomers and wiped members, who cannot know either, would list a whole window again.
+	RemembersFrom uint64
+	// SettledBefore is the last result of Settled, in this run or an earlier one. What is in doubt
+	// before then has had its tries. Each further one might meet a jury that is in doubt too.
+	SettledBefore uint64
 
 	seat    role.Seat
 	shelves *shelf.Store
@@ -64,8 +70,10 @@ type Prover struct {
 type watch struct {
 	item evidence.Item
 	// The list has shown all that the epochs before from can prove.
-	from    uint64
-	grownAt time.Duration
+	from uint64
+	// From unsettled on, what is in doubt is proved too.
+	unsettled uint64
+	grownAt   time.Duration
 	// spoiled has the rows that were found false.
 	spoiled map[shelf.Place]bool
 
@@ -161,11 +169,11 @@ func (p *Prover) TakeGrowth(now role.Moment, g role.Growth) {
 func (p *Prover) watch(now role.Moment, item evidence.Item, from uint64) *watch {
 	w := p.watches[item]
 	if w == nil {
-		w = &watch{item: item, from: from, grownAt: now.Mono, recountAt: now.Mono + p.firstRecount()}
+		w = &watch{item: item, from: from, unsettled: from, grownAt: now.Mono, recountAt: now.Mono + p.firstRecount()}
 		w.settleBy = w.recountAt + 2*params.BatchEvery(p.seat.EpochLength())
 		p.watches[item] = w
 	}
-	w.from = min(w.from, from)
+	w.from, w.unsettled = min(w.from, from), min(w.unsettled, from)
 	return w
 }
 
@@ -243,7 +251,7 @@ func (p *Prover) review(now role.Moment, w *watch) (rows int) {
 	w.reviewAt, w.offer.made = 0, rules.Proof{}
 	if w.parked {
 		p.forget(w)
-		p.sweep.due = true
+		p.sweep.due, p.SettledBefore = true, min(p.SettledBefore, w.unsettled)
 		return 0
 	}
 	p.noteListing(w)
@@ -288,7 +296,7 @@ func (p *Prover) rest(now role.Moment, d dossier) {
 		return
 	}
 	if !held {
-		w.from = d.newest()
+		w.from, w.unsettled = d.newest(), d.newest()
 	}
 	p.reviewBy(now, w, now.Mono+p.seat.EpochLength())
 }

@@ -204,7 +204,7 @@ func TestAFloodInALargeNetworkGivesWayOnAFullMachine(t *testing.T) {
 	const liars, perSecond, seconds = 333, 21, 30
 	network := rulestest.New(1000)
 	planned := 2 * network.Roster.Sizes.PlannedListings * seconds / network.Layout.Committees()
-	for pressed, most := range map[bool]int{false: 2*planned + 2*perSecond, true: planned/16 + 2*perSecond} {
+	for pressed, most := range map[bool]int{false: 3*planned/2 + 2*perSecond, true: planned/16 + 2*perSecond} {
 		c, number := newCourt(t, network, 5), 0
 		c.now.Pressed = pressed
 		next := func() evidence.Item {

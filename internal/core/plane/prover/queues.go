@@ -21,6 +21,16 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
+// rationed is a queue with a rate of its own.
+type rationed struct {
+	queue  *flow.Ranked[*turn]
+	proofs flow.Bucket
+}
+
+func newRationed(perSecond float64) rationed {
+	return rationed{flow.NewRanked[*turn](params.WaitingBytes), flow.NewBucket(perSecond, 1+perSecond)}
+}
+
 // quietest returns those by whom a plan is priced. Loud liars who join an item must not hold it back.
 func (p *Prover) quietest(next plan) []roster.ID {
 	payers := payersOf(next.all)
@@ -37,7 +47,7 @@ func (p *Prover) queueFor(now role.Moment, w *watch, next plan) *flow.Ranked[*tu
 	case next.doubtful:
 		return p.doubtful
 	case p.isFlood(now, next):
-		return p.flood.queue
+		return lo.Ternary(next.urgent(), p.flood.firsts.queue, p.flood.recounts.queue)
 	case next.late:
 		return p.late
 	case next.urgent() && w.tries == 0:
@@ -62,7 +72,8 @@ func (p *Prover) enqueue(now role.Moment, t *turn, queue *flow.Ranked[*turn]) {
 }
 
 // serve proves the items whose turn it is, as far as the tick and the ration allow.
-func (p *Prover) serve(now role.Moment, juries func(epoch uint64) []*rules.Jury) (out []wire.Message) {
+func (p *Prover) serve(now role.Moment, juries func(epoch uint64) []*rules.Jury) []wire.Message {
+	var letters []letter
 	rows := now.Budget(params.TickReports)
 	price := func(t *turn) float64 { return p.ration.Price(now.Mono, t.payers) }
 	serve := func(queue *flow.Ranked[*turn], admits func(time.Duration, float64) bool) {
@@ -77,7 +88,7 @@ func (p *Prover) serve(now role.Moment, juries func(epoch uint64) []*rules.Jury)
 			d := p.look(t.watch).readFor(p.juryEpoch(now, 0) + 1) // It may be handed to the next jury.
 			if next, found := p.due(now, d); found {
 				p.noteWait(now, d, next)
-				out = append(out, p.prove(now, d, next, juries)...)
+				letters = append(letters, p.prove(now, d, next, juries))
 			}
 			rows -= 1 + *d.read
 			return true
@@ -89,9 +100,10 @@ func (p *Prover) serve(now role.Moment, juries func(epoch uint64) []*rules.Jury)
 	serve(p.firsts, p.ration.Tolerates) // A jury sees more items, and so knows better who is loud.
 	serve(p.repeats, p.ration.Admits)
 	serve(p.late, within(&p.lateness))
-	serve(p.flood.queue, within(&p.flood.proofs))
+	serve(p.flood.firsts.queue, within(&p.flood.firsts.proofs))
+	serve(p.flood.recounts.queue, within(&p.flood.recounts.proofs))
 	serve(p.doubtful, within(&p.lateness))
-	return out
+	return p.post(now, letters)
 }
 
 // A sweep looks at every item that the index has enough rows of, the newest first.
@@ -123,7 +135,8 @@ func (p *Prover) sweepOn(now role.Moment) {
 // recall has all of an item's epochs looked at, and returns how many rows that took now.
 func (p *Prover) recall(now role.Moment, r evidence.Report) (rows int) {
 	_, watched := p.watches[r.Item]
-	w := p.watch(now, r.Item, 0)
+	w := p.watch(now, r.Item, p.SettledBefore)
+	w.from = 0
 	if watched {
 		return 0
 	}
@@ -131,10 +144,23 @@ func (p *Prover) recall(now role.Moment, r evidence.Report) (rows int) {
 	return p.review(now, w)
 }
 
+// Settled returns the first epoch of which something may be left to prove.
+func (p *Prover) Settled(now role.Moment) uint64 {
+	first := rules.Before(now.Epoch, rules.Window)
+	if p.sweep.due || p.sweep.left != nil {
+		first = min(first, p.SettledBefore)
+	}
+	for _, w := range p.watches {
+		first = min(first, w.unsettled)
+	}
+	return first
+}
+
 // Queues describes the items that wait for a proof.
 func (p *Prover) Queues() []flow.Queue {
 	return []flow.Queue{
 		p.firsts.State("to_prove"), p.repeats.State("to_prove_again"), p.late.State("to_prove_late"),
-		p.flood.queue.State("to_prove_loud"), p.doubtful.State("to_prove_in_doubt"),
+		p.flood.firsts.queue.State("to_prove_loud"), p.flood.recounts.queue.State("to_recount_loud"),
+		p.doubtful.State("to_prove_in_doubt"),
 	}
 }
