@@ -43,7 +43,7 @@ func (v *Version) NewClaim(key *sig.PrivateKey, item evidence.Item, holder roste
 }
 
 // TicketOf returns the ticket by which a report is sampled and counted. A claim takes the highest, which raises no estimate,
-// if its holder could choose another: it is from before the network drew tickets, or under a key that a later one has replaced.
+// if its holder could choose another: it has no draw, as before the network drew tickets, or is under a key that a later one has replaced.
 func (v *Version) TicketOf(r evidence.Report) evidence.Ticket {
 	if r.Item.Scheme() != evidence.Claim || !v.DrawsTickets() {
 		return r.Ticket()
@@ -71,7 +71,8 @@ func (v *Version) signer(r evidence.Report) (key sig.PublicKey, err error) {
 	if s.Scheme == evidence.Claim && s.Source == evidence.FormerMark { // No signature covers it, so anyone could make two reports of one.
 		return key, errors.New("a claim has a mark that its holder did not sign")
 	}
-	if s.Scheme == evidence.Claim && !r.Drawn() && drawsTickets(v.rosterOf(s.Dated)) {
+	// The version that began to draw may have reached the holder late.
+	if s.Scheme == evidence.Claim && !r.Drawn() && drawsTickets(v.rosterOf(s.Dated)) && drawsTickets(v.rosterOf(Before(s.Dated, v.grace()))) {
 		return key, errors.New("this network's claims must be drawn ones")
 	}
 	_, seated := v.Layout.Place(r.Holder)

@@ -65,7 +65,7 @@ func (p *Peer) startCounting() (err error) {
 	if p.shelves, err = shelf.Open(p.disk); err != nil {
 		return fmt.Errorf("opening the shelves: %w", err)
 	}
-	if p.memory.late {
+	if p.memory.late || p.shelves.Kept() > 0 { // Its note may be gone.
 		p.proved.born = max(1, p.proved.born)
 	}
 	p.plane = plane.New(plane.Config{

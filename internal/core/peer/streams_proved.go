@@ -16,7 +16,7 @@ import (
 const provedNote = wire.Seal
 
 type proved struct {
-	// born is the epoch in which the disk first had the list, or 0. It is 1 for one that had the list, and no note.
+	// born is the epoch in which the disk first had the list, or 0. It is 1 for one that has been used, and has no note.
 	born uint64
 	// settled is [prover.Prover.SettledBefore].
 	settled uint64
@@ -30,7 +30,10 @@ func (n *proved) replay(m wire.Message) {
 
 func (p *Peer) noteProved() {
 	n, epoch := &p.proved, p.feed.Standing.Epoch
-	n.born = cmp.Or(n.born, epoch)
+	if p.calendar.oldest > 0 { // Files are dropped during a cut too.
+		epoch = max(epoch, p.present())
+	}
+	n.born = cmp.Or(n.born, p.feed.Standing.Epoch)
 	if t := p.counted; t.seated() {
 		if epoch > n.notedIn {
 			t.prover.SettledBefore = t.prover.Settled(p.now)
@@ -41,7 +44,7 @@ func (p *Peer) noteProved() {
 		return
 	}
 	body := binary.AppendUvarint(binary.AppendUvarint(nil, n.born), n.settled)
-	if _, ok := p.disk.Jot(wire.Message{Kind: provedNote, Period: p.counted.rules.Period(epoch), Body: body}); ok {
+	if _, ok := p.disk.Append(wire.Message{Kind: provedNote, Period: p.counted.rules.Period(epoch), Body: body}); ok {
 		n.notedIn = epoch
 	}
 }
