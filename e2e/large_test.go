@@ -111,13 +111,13 @@ func madeUpKey(i int) (key sig.PublicKey) {
 }
 
 // freeAddress is in 127.252/16, which no cluster leases.
-func freeAddress(t *testing.T) string {
+func freeAddress(t testing.TB) string {
 	l := rulestest.Must(net.Listen("tcp", fmt.Sprintf("127.252.%d.%d:0", rand.IntN(256), 1+rand.IntN(254))))
 	must(t, l.Close())
 	return l.Addr().String()
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -126,14 +126,14 @@ func must(t *testing.T, err error) {
 
 type largeNode struct {
 	*client.Client
-	t   *testing.T
+	t   testing.TB
 	cmd *exec.Cmd
 	dir string
 	// budget bounds its resident bytes.
 	budget int
 }
 
-func runLarge(t *testing.T, dir, api string, budget int) largeNode {
+func runLarge(t testing.TB, dir, api string, budget int) largeNode {
 	cmd := exec.CommandContext(t.Context(), filepath.Join(clustertest.Bin(t), "tallyfold"), "run", "--dir", dir)
 	started := time.Now()
 	must(t, cmd.Start())

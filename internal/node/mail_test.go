@@ -8,11 +8,14 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/core/shelf"
+	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/node/home"
 	"tallyfold.org/tallyfold/internal/node/wal"
@@ -42,16 +45,23 @@ func (tr *trial) reportByPyzor(address, digest string) string {
 	return string(answer[:n])
 }
 
-// replays says whether a copy of a running node's log has a record with some bytes.
+// replays says whether a copy of a running node's log or shelves has a record with some bytes.
 func (tr *trial) replays(node int, part []byte) (found bool) {
 	dir, copied := home.NodeDir(tr.dir, node), tr.TempDir()
 	files, _ := filepath.Glob(filepath.Join(home.DataDir(dir), "*.log"))
-	for _, file := range append([]string{filepath.Join(home.DataDir(dir), wal.RingName)}, files...) {
+	shelved, _ := filepath.Glob(filepath.Join(home.DataDir(dir), "*.shelf"))
+	for _, file := range slices.Concat([]string{filepath.Join(home.DataDir(dir), wal.RingName)}, files, shelved) {
 		tr.must(os.WriteFile(filepath.Join(copied, filepath.Base(file)), rulestest.Must(os.ReadFile(file)), 0o600))
 	}
-	log := rulestest.Must(wal.Open(wal.OS(copied), rulestest.Must(home.ReadGenesis(dir)).ID()))
+	log := rulestest.Must(wal.OpenShelved(wal.OS(copied), rulestest.Must(home.ReadGenesis(dir)).ID()))
 	defer log.Close()
 	rulestest.Must(log.Replay(func(_ uint64, _ int64, record []byte) { found = found || bytes.Contains(record, part) }))
+	shelves := rulestest.Must(shelf.Open(store.New(log)))
+	for _, epoch := range shelves.Epochs() {
+		for r := range shelves.Scan(epoch, 0) {
+			found = found || strings.Contains(string(r.Entry.Item), string(part))
+		}
+	}
 	return found
 }
 
