@@ -22,6 +22,9 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
+// hasShelves says that reports outlast their epochs, until the horizon.
+const hasShelves = true
+
 // BenchmarkRestartWithAFullWindow kills a node that has 10 million reports in a week's window, and times its first answer.
 // It is alone, so that answer is stale, and nobody asks for the reports, whose signatures are made up. The target is 2 s and 300 MiB.
 func BenchmarkRestartWithAFullWindow(b *testing.B) {

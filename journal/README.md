@@ -36,6 +36,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [proposers](proposers.md) | how a jury gets its work |
 | [thousand](thousand.md) | how many peers one machine carries, what stops it, and what liars cost |
 | [hosted-liars](hosted-liars.md) | many liars in one process cost a quarter less, and attack as hard |
+| [shelves](shelves.md) | the new counting plane's store: our own files against Pebble, what a crash leaves, and the importer |
 | [write-convoy](write-convoy.md) | why syncs take seconds on a full machine, a thread for them that did not help, and the ring |
 | [beat](beat.md) | one juror leads, and proposes once in 400 ms |
 | [narrow-jury](narrow-jury.md) | half of a jury does its work, while it has votes to spare |

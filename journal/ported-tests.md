@@ -300,3 +300,10 @@ See [the decision](handover.md).
 | `verify.TestAVeryLateVersionVoidsNoCertificateOfAJuryThatIsFewOfTheMembers` (O2), `verify.TestAReseedEndsTheOldJuriesAtOnce` (U12) | They gave `verify` the same kind of file, and wanted opposite answers. The first now has the head that nodes add, with four heads that must not do. In both the next version requires protocol 8. The second also tries an earlier epoch, and a true head |
 | `peer.TestOnlyAJuryOfTheRightTimeIsBelieved`, `rules.TestAVersionCertifiesUntilTheHandoverEnds` | The old juries' last epoch is two after the change, and not eleven. The second is `TestJuriesSitUntilTheyHaveFinishedTheirVersionsWork` |
 | `rules.TestAClosingHeadAwaitsLeaversUntilTheirEntriesHaveExpired` | A closing head now always takes its quorum, and needs no successor to be judged. `TestOnlyAHandoverHeadDoesWithoutThoseWhoAreWrittenOff` has the rule that replaces this one |
+
+## For shelves
+
+| test | what changed under `-tags streams`, and why |
+|---|---|
+| `e2e.TestOldEpochsAreDropped` | **Weaker:** it leaves out the shelves, which last 2,016 epochs by design. `node.TestAShelfLastsUntilTheHorizonAndIsThenDeleted` checks those, with clocks that are set forward |
+| `node.TestPyzorsReportIsInTheLogWhenItIsAnswered` | It looks for the report on the copied shelves too |
