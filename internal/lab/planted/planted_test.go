@@ -48,6 +48,11 @@ func readBugs(t *testing.T, name string) []bug {
 	return file.Bug
 }
 
+// hardships returns those that either counting plane can have, and those of the one that is built.
+func hardships(t *testing.T) []bug {
+	return slices.Concat(readBugs(t, "hardships.toml"), readBugs(t, planeBugs))
+}
+
 func TestEveryKeyHasABug(t *testing.T) {
 	bugs := readBugs(t, "bugs.toml")
 	for _, key := range check.Keys {
@@ -59,7 +64,7 @@ func TestEveryKeyHasABug(t *testing.T) {
 
 // This takes no time, so it can be run after any change: go test -run StillFits ./internal/lab/planted
 func TestEveryBugStillFitsTheCode(t *testing.T) {
-	for _, b := range slices.Concat(readBugs(t, "bugs.toml"), readBugs(t, "hardships.toml")) {
+	for _, b := range slices.Concat(readBugs(t, "bugs.toml"), hardships(t)) {
 		for _, e := range b.edits() {
 			if _, _, err := e.find(); err != nil {
 				t.Errorf("%s: %v", b.Name, err)
@@ -165,7 +170,7 @@ func (b bug) build(ctx context.Context, dir, sound string) error {
 	if err = errors.Join(err, os.Symlink(filepath.Join(sound, "tallylab"), filepath.Join(dir, "tallylab"))); err != nil {
 		return err
 	}
-	build := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-ldflags=-s -w", "-overlay", overlayPath, "-o", dir, root+"/cmd/tallyfold")
+	build := exec.CommandContext(ctx, "go", "build", "-tags", clustertest.Tag, "-buildvcs=false", "-ldflags=-s -w", "-overlay", overlayPath, "-o", dir, root+"/cmd/tallyfold")
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("%w\n%s", err, output)
 	}
@@ -178,13 +183,14 @@ func (e edit) find() (path, source string, err error) {
 	if err != nil {
 		return "", "", err
 	}
-	found := 0
+	builder, found := build.Default, 0
+	builder.BuildTags = []string{clustertest.Tag}
 	for _, file := range files {
 		text, err := os.ReadFile(file)
 		if err != nil {
 			return "", "", err
 		}
-		built, _ := build.Default.MatchFile(filepath.Split(file)) // It has just been read.
+		built, _ := builder.MatchFile(filepath.Split(file)) // It has just been read.
 		if n := strings.Count(string(text), e.Old); n > 0 && built && !strings.HasSuffix(file, "_test.go") {
 			path, source, found = file, string(text), found+n
 		}

@@ -1,0 +1,5 @@
+//go:build !streams
+
+package planted
+
+const planeBugs = "oldplane.toml"
