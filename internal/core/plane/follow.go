@@ -88,8 +88,8 @@ func (p *Plane) takePage(l *link, epoch uint64, body PageBody) {
 		p.shun(l)
 		return
 	}
-	f.got[body.Lane] += body.size()
-	f.pages[body.Lane] = append(f.pages[body.Lane], &page{epoch: epoch, to: body.To, size: body.size(), rows: body.Rows, came: p.now.Mono})
+	f.got[body.Lane] += body.Size()
+	f.pages[body.Lane] = append(f.pages[body.Lane], &page{epoch: epoch, to: body.To, size: body.Size(), rows: body.Rows, came: p.now.Mono})
 }
 
 func (p *Plane) takeLevel(l *link, body LevelBody) {

@@ -11,8 +11,10 @@ import (
 const (
 	// Choices is how many committees may keep an item's reports: its home, its twin and its spares.
 	Choices = 1 + rules.Fallbacks
-	// Credit is how many rows and pages a lane may have on their way, or waiting at its follower.
+	// Credit is how many rows a lane may have on their way, or waiting at its follower.
 	Credit = 2048
+	// pageCredit is what a page takes beside its rows. So all of a link's pages, and as many Wants, are fewer than params.TickShort.
+	pageCredit = 16
 	// PageRows bounds a page, and a message of names or bodies.
 	PageRows = 128
 	// SealNames bounds a seal.

@@ -176,8 +176,8 @@ type PageBody struct {
 	Rows          []Row
 }
 
-// size is the credit that the page takes.
-func (p PageBody) size() int { return 1 + len(p.Rows) }
+// Size is the credit that the page takes.
+func (p PageBody) Size() int { return pageCredit + len(p.Rows) }
 
 // Pack returns its wire form.
 func (p PageBody) Pack() []byte {

@@ -219,7 +219,7 @@ func (p *Plane) serveShelf(l *link, lane Lane, at *progress) bool {
 			return true
 		default:
 			s.number++
-			s.sent[lane] += uint64(page.size())
+			s.sent[lane] += uint64(page.Size())
 			page.Number = s.number
 			body := page.Pack()
 			s.room -= len(body)

@@ -110,9 +110,10 @@ func (r *standIns) serve(e *standInEnd, lane plane.Lane) bool {
 			rows := s.rows[lane][at[lane].Rows:]
 			rows = rows[:min(len(rows), plane.PageRows)]
 			at[lane].Rows += len(rows)
-			e.sent[lane] += uint64(1 + len(rows))
 			e.number++
-			r.stream(e, plane.Page, s.epoch, plane.PageBody{Nonce: e.heard.Nonce, Number: e.number, Lane: lane, To: at[lane], Rows: rows}.Pack())
+			page := plane.PageBody{Nonce: e.heard.Nonce, Number: e.number, Lane: lane, To: at[lane], Rows: rows}
+			e.sent[lane] += uint64(page.Size())
+			r.stream(e, plane.Page, s.epoch, page.Pack())
 		}
 	}
 	return true
@@ -154,7 +155,7 @@ func (r *standIns) takeFromStream(e *standInEnd, m wire.Message) {
 // takePage passes true rows on. It wants what is only named, since serving that costs the peer, but passes on only the audited ones.
 func (r *standIns) takePage(e *standInEnd, epoch uint64, page plane.PageBody) {
 	e.ack.Number = page.Number
-	e.ack.Credit[page.Lane] += uint64(1 + len(page.Rows))
+	e.ack.Credit[page.Lane] += uint64(page.Size())
 	near, far := r.rules.Layout.PlaceOf(e.near.id), r.rules.Layout.PlaceOf(e.far.id)
 	var wanted plane.Names
 	for _, row := range page.Rows {

@@ -207,7 +207,7 @@ func (s *Splice) renumber(m *wire.Message) bool {
 
 func (s *Splice) pack(page plane.PageBody) []byte {
 	s.number++
-	s.sent[page.Lane] += uint64(1 + len(page.Rows))
+	s.sent[page.Lane] += uint64(page.Size())
 	page.Nonce, page.Number = s.nonce, s.number
 	return page.Pack()
 }
