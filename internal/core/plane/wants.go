@@ -36,15 +36,15 @@ func (p *Plane) takeBodies(l *link, epoch uint64, body BodiesBody) {
 // want asks a link for the rows that no prompt link has been asked for.
 func (p *Plane) want(l *link, lane Lane, t *table, rows []Row) {
 	f, now := l.follower, p.now.Mono
-	patience := wantLife + 2*p.now.RoundTrip
-	if p.questioned() {
+	patience := p.now.Stretch(wantLife + 2*p.now.RoundTrip)
+	if p.questioned() && !p.now.Pressed {
 		patience = hurriedWant + p.now.RoundTrip
 	}
 	var names []Name
 	for _, r := range rows {
 		last, asked := f.asked[r.Name]
 		since, wanted := p.wanting[r.Name]
-		if asked && now < last.at+2*p.now.Stretch(patience) || !asked && wanted && now < since+patience {
+		if asked && now < last.at+2*patience || !asked && wanted && now < since+patience {
 			continue
 		}
 		if asked {
@@ -122,7 +122,7 @@ func (p *Plane) takeWanted(l *link, t *table, r Row) {
 
 // forgetWants frees what no page or seal can still be waiting for.
 func (p *Plane) forgetWants() {
-	maps.DeleteFunc(p.wanting, func(_ Name, since time.Duration) bool { return since+SealLife <= p.now.Mono })
+	maps.DeleteFunc(p.wanting, func(_ Name, since time.Duration) bool { return since+p.now.Stretch(SealLife) <= p.now.Mono })
 	for _, l := range p.active {
 		f := l.follower
 		if f == nil {
