@@ -26,6 +26,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [one-queue-for-confirmed-mail](one-queue-for-confirmed-mail.md) | a holder keeps mail until it is saved, and refuses what has no room |
 | [refusing-any-relay](refusing-any-relay.md) | how a full node refuses mail, in whatever order its relay sends it |
 | [late-proofs](late-proofs.md) | a committee proves what is unlisted, however late |
+| [event-time](event-time.md) | in the streams build, a report is true for ever, and a prover needs no debts |
 | [the-lease](the-lease.md) | why a new listing waits, and for how long |
 | [scoring-at-the-certificate](scoring-at-the-certificate.md) | mail is scored before the lease ends; three ways to shorten the lease that lost |
 | [what-protocol-7-costs](what-protocol-7-costs.md) | those two under `siege`, and the checks of long faults |

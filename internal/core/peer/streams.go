@@ -150,6 +150,9 @@ func (p *Peer) tendMail() {
 
 // tickCounting is the turn of every role, in the order of a fingerprint's way.
 func (p *Peer) tickCounting() {
+	if p.disk.Safe(p.disk.Appended()) { // A pulse that waits for the disk asks for no sync, and none may be coming.
+		p.feed.Synced()
+	}
 	out, t := p.plane.Tick(p.now), p.counted
 	out.Messages = slices.DeleteFunc(out.Messages, p.sendInOrder)
 	if !t.seated() {
