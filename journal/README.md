@@ -97,6 +97,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [long-soak-second](long-soak-second.md) | two soaks of 9,000 seeds: slow clocks, slow machines, wiped majorities, too few links, lost probes |
 | [long-soak-third](long-soak-third.md) | a shorter soak of the protocol with heads, each failure traced; and the fuzz targets |
 | [many-runs](many-runs.md) | what 200, 1,000 and 5,000 real processes and a third soak found |
+| [scripts-that-could-not-tell](scripts-that-could-not-tell.md) | why twenty old scripts no longer passed, and where three leads from a stress test led |
 | [three-sites](three-sites.md) | this protocol on many machines, with loss of power, of disks and of a site |
 | [roster-change](roster-change.md) | what a roster change and a restart cost, filing mail ahead of a version, and handing over only the rest |
 | [handover](handover.md) | why a roster version begins by a handover head, and not by the clock |
@@ -225,6 +226,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | Y20, Y21 | [Mail from a very long cut was tallied, but listed nothing](bugs/mail-from-a-very-long-cut-listed-nothing.md) |
 | U19, U45 | [One sound witness too few leaves peers stale](bugs/one-sound-witness-too-few.md) |
 | Y81 | [A wiped member got only part of a full window back](bugs/a-full-window-did-not-fit-twice.md) |
+| S210 | [A full window forgets the copies that a backlog needs](bugs/a-full-window-forgets-a-backlogs-partners.md) |
 | K3, K40 | [A claim was confirmed before it had a date](bugs/a-claim-was-confirmed-without-a-date.md) |
 | Y40 | [Copies that met within the window are not listed if a cut outlasts the first](bugs/a-cut-outlasts-the-first-copies.md) |
 | U130, part of U13 | [A Pyzor digest gives a short code away](bugs/a-digest-gives-a-short-code-away.md) |
@@ -264,6 +266,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | A6 | [Peers that were cut off behind liars denied listed items](bugs/peers-behind-liars-denied-listed-items.md) |
 | A13 | [Former members could list anything for twelve epochs](bugs/former-members-listed-anything.md) |
 | A60 | [A long cut leaves nodes in doubt](bugs/a-long-cut-leaves-nodes-in-doubt.md) |
+| | [The survivors of an exodus doubted for four epochs more](bugs/survivors-doubted-for-four-epochs.md) |
 | D3 | [A stranger's idle connections made the "disk fail" until a restart](bugs/stranger-fails-the-disk.md) |
 | D30, D36, D37 | [Dropped peers answered before they had asked for the roster, and strangers could keep it from them](bugs/dropped-peers-answered-before-they-had-asked.md) |
 | D45, D46 | [Newcomers vouched for each other's empty lists](bugs/newcomers-vouched-for-empty-lists.md) |

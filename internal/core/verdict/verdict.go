@@ -81,6 +81,8 @@ type Verdict struct {
 	// SoundAt is when it became so. A head that it signs must cover all that it had then.
 	SoundAt time.Duration
 
+	// onlyLapsed says, while it is not Sound, that it has lost nothing, but may have missed a version.
+	onlyLapsed bool
 	// soundIn is the first epoch for whose heads its votes are sound.
 	soundIn uint64
 	// lostAt is when it last may have lost something, and cutOffAt when it was last not connected.
@@ -93,7 +95,8 @@ type Verdict struct {
 // Reach returns the verdict that follows the last one.
 func Reach(last Verdict, e Evidence) Verdict {
 	v := last
-	if e.mayHaveLost(last.reachedAt) {
+	if leapt := e.leapt(last.reachedAt); leapt || e.lapsed() {
+		v.onlyLapsed = !leapt && (v.Sound || v.onlyLapsed)
 		v.Sound, v.lostAt = false, e.Now.Mono
 	}
 	if !e.Connected {
@@ -110,12 +113,21 @@ func Reach(last Verdict, e Evidence) Verdict {
 	return v
 }
 
-// mayHaveLost says that it is as if the peer had just started. A machine whose clock leaps may have been resumed from a
-// snapshot. One that has had no update for a version's notice may have been dropped, with enough others to go on alone.
-func (e Evidence) mayHaveLost(since clock.Time) bool {
-	lapsed := e.Epoch != 0 && e.Genesis.EpochAt(e.Now.Wall) >= e.Epoch+roster.Notice
+// leapt says that the clock has, so that the machine may have been resumed from a snapshot.
+func (e Evidence) leapt(since clock.Time) bool {
 	beyondSkew := clock.Time{Wall: e.Now.Wall.Add(-clock.Skew), Mono: e.Now.Mono} // An honest clock may go from slow to fast.
-	return lapsed || beyondSkew.LeaptSince(since)
+	return beyondSkew.LeaptSince(since)
+}
+
+// lapsed says that the peer has had no update for a version's notice. It may have been dropped, with enough others to go on alone.
+func (e Evidence) lapsed() bool {
+	return e.Epoch != 0 && e.Genesis.EpochAt(e.Now.Wall) >= e.Epoch+roster.Notice
+}
+
+// beginsVersion says that the peer is at work in its version's first epoch, in which no later one can be in force.
+func (e Evidence) beginsVersion() bool {
+	first := e.Roster.FromEpoch
+	return e.Connected && e.Epoch == first && e.Genesis.EpochAt(e.Now.Wall) == first
 }
 
 // wall dates a moment by the clock as it is now.
@@ -131,6 +143,8 @@ func (v Verdict) recover(e Evidence) Verdict {
 	switch {
 	case e.Epoch == 0 && (e.StartsSound || beganWithNetwork):
 		v.Sound, v.soundIn = true, 0
+	case v.onlyLapsed && e.beginsVersion():
+		v.Sound, v.soundIn, v.SoundAt = true, min(v.soundIn, e.Epoch), e.Now.Mono
 	case e.restores(v.lostAt):
 		v.Sound, v.soundIn, v.SoundAt = true, min(v.soundIn, e.Firm.Update().Epoch), e.Now.Mono
 	case e.Epoch >= v.soundIn:

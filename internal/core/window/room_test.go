@@ -103,3 +103,20 @@ func TestAFullWindowOutlastsAVersion(t *testing.T) {
 		w.needCount(r.Item, 1)
 	}
 }
+
+// The copy with which it counts may be in another relay's backlog, and come many epochs late.
+func TestAReportBeyondItsShareAwaitsThoseThatCameWithIt(t *testing.T) {
+	if knownbug.Open(t, "S210", `counts 0 reports`) {
+		return
+	}
+	w := townWithAReport(t, 7)
+	crowd(0, w.houses...)
+	sent := w.mail(0, 2, 2*half/7/20)
+	w.file(sent...)
+	w.passEpochs(6)
+	for _, r := range sent {
+		if reports, _ := w.houses[0].Counting(r.Item, w.net.EpochOf(r)); len(reports) != 1 {
+			t.Fatalf("it counts %d reports of an item in that report's own epoch", len(reports))
+		}
+	}
+}

@@ -41,3 +41,23 @@ func TestACertifiedItemIsScoredAtOnceAndWithoutABreak(t *testing.T) {
 		return a.flagged(item, others...)
 	})
 }
+
+// After a power cut with a member away, peers doubt their lists for four epochs. Each might lack the count that makes a reported item popular.
+func TestAReportedItemIsScoredWhileThePeersAreInDoubt(t *testing.T) {
+	w := distrustful(t, 30)
+	up, reported := w.Roster.IDs()[1:], w.item(evidence.Claim)
+	w.deliver(reported, up[:5]...)
+	w.await("the listing", 20*time.Second, func() bool { return w.allSay(client.Reported, reported) })
+	w.kill(w.Roster.IDs()...)
+	w.restart(up...)
+	w.await("the restart", 15*time.Second, func() bool { return w.countStale(up...) == 0 })
+	if w.verdicts(w.item(evidence.Claim), up...)[client.Stale] < len(up) {
+		t.Fatal("setting up: they are not in doubt")
+	}
+	for _, id := range up {
+		p := w.peers[id]
+		if v := answer.Verdict(answer.Standing(p.Standing(), w.now(id)), p.List(), reported); v.Remembered == nil || !v.Remembered.Reported {
+			t.Fatalf("peer %d says %+v", id, v)
+		}
+	}
+}

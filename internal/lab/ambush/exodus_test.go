@@ -1,0 +1,53 @@
+package ambush
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// The authorities drop only so many of those who have gone, so two stay on the roster.
+func TestTheRestAreReadyInTheFirstEpochAfterAnExodusThoughSomeStayAway(t *testing.T) {
+	const from = 12
+	w := newTown(t, 20, 10*time.Second, withAnHour)
+	rest, gone := w.Roster.IDs()[:10], w.Roster.IDs()[10:]
+	item := w.item(evidence.Claim)
+	w.save(item, rest[:3]...)
+	w.kill(gone...)
+	w.runIntoEpoch(from - roster.Notice)
+	w.giveVersion(without(w.Network, from, true, gone[2:]...), rest...)
+	w.runIntoEpoch(from)
+	began := w.elapsed
+	w.awaitDenials(w.Genesis.Epoch, rest...)
+	w.await("them to be ready", began+w.Genesis.Epoch-w.elapsed, func() bool {
+		return !slices.ContainsFunc(rest, func(id roster.ID) bool { return w.status(id).CatchingUp })
+	})
+	w.save(item, rest[3])
+	w.wantListed(item, rest[0], 4)
+	w.wantHolder(rest[7], item, w.epoch(), rest[0])
+}
+
+// Six are cut off from everyone. They have version 2, but not version 3, which follows at once and drops them. They meet in its time.
+func TestPeersThatMeetAfterTheirVersionsFirstEpochDenyNothingThatTheNextLists(t *testing.T) {
+	const from = 6
+	w := newTown(t, 11, 10*time.Second)
+	five, six := w.Roster.IDs()[:5], w.Roster.IDs()[5:]
+	second := w.Next(from)
+	w.giveVersion(second, w.Roster.IDs()...)
+	w.parted = func(a, b roster.ID) bool { return slices.Contains(six, a) || slices.Contains(six, b) }
+	w.relink()
+	w.giveVersion(without(second, from+1, true, six...), five...)
+	w.runIntoEpoch(from + 1)
+	w.parted = func(a, b roster.ID) bool { return slices.Contains(six, a) != slices.Contains(six, b) }
+	w.relink()
+	w.run(3 * time.Second)
+	item := w.item(evidence.Stamp)
+	w.deliver(item, five...)
+	w.await("a listing", 2*w.Genesis.Epoch, func() bool { return w.flagged(item, five...) })
+	if w.within(w.Genesis.Epoch, func() bool { return w.someSay("not_popular", item, six) }) {
+		t.Errorf("of an item that the members list, they say %v", w.verdicts(item, six...))
+	}
+}
