@@ -184,6 +184,7 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | that for U9 | a third cannot make an item popular after an upgrade | It first waits for a version | read: **weaker.** The original still fails, in the epochs before that version |
 | `service.TestAThirdMakeNothingPopularJustAfterTheUpgrade` (U9), `service.TestANetworkThatNeverNamedItsTrustGetsTheSafeOne` | the same, from the upgrade on | Both needed the authorities' own vote, which is gone. The first is now in `node`, unmarked: in each epoch the node refuses to start, or the bar is over a third. The second became `TestANetworkThatNeverNamedItsTrustCanNameAny`. In `e2e/upgrade`, 958722a's nodes take the new upgrade step | not yet read |
 | the case "trust in an unknown party" of `change.TestMotionsOnParameters` | such a vote makes no version | A ballot spells it as trust in anyone, which now names the trust. It asks `CheckMotion` instead | not yet read |
+| `loseHalf` again, and the lookups of `growth.TestNetworkOutlivesItsFounders` | as at 32c8f12 | No operator acts, and every deadline is that of 32c8f12. The roster must have 12 members, with all ten survivors, where it had only those: to drop more is R16. A due item must again be known one epoch after its mail, as `popular` or certified, and be `popular` a lease later. `TestAnExodusOfHalfEndsWithNoOperator` has lost its four epochs more | not yet read |
 
 ## The mail tests have the trust of `init`
 

@@ -10,7 +10,7 @@ Such a wait may mean that the script's premise is gone, or that a network no lon
 | B5, B6, B8 | They go back to 958722a, which now refuses the folder | On today's program, after the same crash or full disk, all five list the item and the tally is 3 | fixed |
 | O15 | It asks a leaver, which is out of the network before the lease ends | The newcomers are ready three epochs into their version, remember the last listing, and tally 4 of 4 | fixed |
 | O2 | An authority that is cut off no longer reseeds | With a voted change in its place, the member agrees 15 s after the heal, and the certificate still verifies | fixed among seven |
-| O16 | It waits for three of six to be dropped, and only two are without an operator | With the operator's word the rest are ready in 0.6 epochs. Without it they took **8.1 epochs** | [a bug](bugs/survivors-doubted-for-four-epochs.md) |
+| O16 | It waits for three of six to be dropped, and only two are without an operator | With the operator's word the rest are ready in 0.6 epochs. Without it they took **8.1 epochs**, and now take 0.2 | [a bug](bugs/survivors-doubted-for-four-epochs.md) |
 | H10 | The smaller side of a cut shows nothing for fifteen epochs | From the sixteenth it listed what the other side **denied** | T27, which a handover has since mended |
 | H11 | The restore is now noticed, so tallies are stale | They stay so for the window, even once the fifth member is back. With the disks as they were, the count is right | [a documented limit](../docs/running.md#backups-moves-and-reboots): the four may have saved reports that the fifth never had |
 | H16 | The loss is now noticed, so the tally is stale | It is stale for the 90 s watched, and never low | H210: the holder still has the report |
@@ -20,7 +20,7 @@ Such a wait may mean that the script's premise is gone, or that a network no lon
 | H14 | Its limit of 8 s is the lease | `popular` took 10.5 s, and 10.4 s in the control. The bug was a wait of about an epoch, of 40 s | fixed |
 | H15 | | It shows A6 | [a limit](../docs/limits.md) |
 | U11 | | It shows U11, since it sets Postfix up without the guide's checks at every entrance | a limit of Postfix |
-| U9 | | It shows U9 | [now fixed](bugs/an-upgrade-kept-unsafe-trust.md) |
+| U9 | | It showed U9, and its nodes now refuse to start | [now fixed](bugs/an-upgrade-kept-unsafe-trust.md) |
 | U18 | Its limit of 30 s is close to the usual time | Unchanged, the wiped member was ready after 24.6 s, with 3.2 s of CPU. It had been a minute | [mended in part](bugs/catching-up-rested-on-idle-cores.md): it still rests between pages |
 | E3, E12 | That machine lacked OpenDKIM | They exit 0 unchanged | fixed |
 | B1 | Its `rsync` of a running folder failed, which did not happen again | It exits 0 unchanged | fixed |

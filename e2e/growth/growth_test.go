@@ -30,8 +30,8 @@ func TestNetworkOutlivesItsFounders(t *testing.T) {
 
 	grow(n, *size+len(founders))
 	replaceFounders(n, founders)
-	lost := loseHalf(n, traffic)
-	bringBack(n, lost[0])
+	dropped := loseHalf(n, traffic)
+	bringBack(n, dropped[0])
 
 	traffic.finish("listed after the outage")
 	checkOneChain(n)
@@ -127,11 +127,11 @@ func (n *network) awaitSuccession(successor, retired *machine) {
 	})
 }
 
-// loseHalf kills half of the peers, and an authority, so that the newest one must help to drop them.
-func loseHalf(n *network, traffic *mail) (lost []*machine) {
+// loseHalf kills half of the peers, and an authority, so that the newest one must help to drop them. No operator does anything.
+func loseHalf(n *network, traffic *mail) (dropped []*machine) {
 	began := n.now()
 	traffic.setOutage(began, math.Inf(1))
-	lost = pick(n.serving(n.epoch(), n.epoch()), *size/2)
+	lost := pick(n.serving(n.epoch(), n.epoch()), *size/2)
 	for _, m := range lost {
 		m.kill()
 	}
@@ -141,20 +141,18 @@ func loseHalf(n *network, traffic *mail) (lost []*machine) {
 	n.await("the list of the absent", absenceEpochs, func() bool {
 		return strings.Count(n.tallyfold("authority", "absent", "--dir", n.authorities[0].dir), "\n") == 1+len(lost)
 	})
-	for _, a := range n.authorities {
-		if a.up.Load() {
-			n.tallyfold("authority", "absent", "--gone", "--dir", a.dir)
-		}
-	}
-	r := n.awaitRoster(*size-len(lost), absenceEpochs+10)
-	if survivors := n.serving(r.FromEpoch, r.FromEpoch); len(survivors) != r.Len() {
-		n.t.Fatalf("the roster has %d peers, and only %d of them are alive", r.Len(), len(survivors))
+	r := n.awaitRoster(2*(*size/3), absenceEpochs+10) // So many are left that a lying third could not be most of them.
+	if survivors := n.serving(r.FromEpoch, r.FromEpoch); len(survivors) != *size-len(lost) {
+		n.t.Fatalf("%d peers are alive, and the roster has only %d of them", *size-len(lost), len(survivors))
 	}
 	traffic.setOutage(began, float64(r.FromEpoch+1))
 	n.sleepUntil(r.FromEpoch)
 	n.await("the survivors to be ready", 1, n.allReady)
 	n.say("the survivors are ready, %.1f epochs after the loss", n.now()-began)
-	return lost
+	return slices.DeleteFunc(lost, func(m *machine) bool {
+		_, stays := n.idIn(r, m)
+		return stays
+	})
 }
 
 // bringBack only starts a dropped peer, which must return by itself.

@@ -164,7 +164,7 @@ func TestAnAuthorityOutlivesAHangup(t *testing.T) {
 	n.vote(func(r *roster.Roster) bool { return r.Sizes.PlannedMail == 28 }, "size", "planned_mail=28")
 }
 
-// The third of them stays on the roster, so the rest doubt for four more epochs, as after any long cut.
+// The third of them stays on the roster.
 func TestAnExodusOfHalfEndsWithNoOperator(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 3*time.Second)
@@ -173,7 +173,7 @@ func TestAnExodusOfHalfEndsWithNoOperator(t *testing.T) {
 	for _, m := range founders[:3] {
 		m.kill()
 	}
-	n.sleepUntil(n.awaitRoster(4, absenceEpochs+10).FromEpoch + 4)
+	n.sleepUntil(n.awaitRoster(4, absenceEpochs+10).FromEpoch)
 	n.await("the survivors to be ready", 2, n.allReady)
 	n.expectListedAt(founders[3], "after the exodus")
 	if status := n.tallyfold("authority", "status", "--dir", n.authorities[0].dir); n.latest().Len() != 4 || !strings.Contains(status, "absent --gone") {

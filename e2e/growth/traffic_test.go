@@ -77,7 +77,7 @@ func pick(peers []*machine, most int) []*machine {
 	return peers[:min(most, len(peers))]
 }
 
-// message delivers a new one to some peers, asks about it an epoch later, and looks it up after the lease.
+// message delivers a new one to some peers, and asks about it an epoch later. By then a listing must be scored, and after the lease it must be shown.
 func (tr *mail) message() {
 	fingerprint := fmt.Sprintf("%016x%016x", rand.Uint64(), rand.Uint64())
 	began, first := tr.now(), tr.epoch()
@@ -105,10 +105,14 @@ func (tr *mail) message() {
 			tr.Go(func() { tr.awaitSaved(m, fingerprint, began, reportedIn[m]+later) })
 		}
 	}
-	if tr.sleep(params.Lease(tr.period)) {
+	ask := func(mayBeHeld bool) {
 		for _, m := range pick(tr.serving(tr.epoch(), tr.epoch()+1), askers) {
-			tr.lookUp(m, fingerprint, began, len(staying), len(holders))
+			tr.lookUp(m, fingerprint, began, len(staying), len(holders), mayBeHeld)
 		}
+	}
+	tr.Go(func() { ask(true) })
+	if tr.sleep(params.Lease(tr.period)) {
+		ask(false)
 	}
 }
 
@@ -122,7 +126,7 @@ func (tr *mail) sleep(d time.Duration) bool {
 	}
 }
 
-func (tr *mail) lookUp(m *machine, fingerprint string, began float64, least, most int) {
+func (tr *mail) lookUp(m *machine, fingerprint string, began float64, least, most int, mayBeHeld bool) {
 	item, err := m.api.Lookup(tr.Ctx, fingerprint, "")
 	outage, after := tr.outageSince(began)
 	needThen, needNow := tr.at(uint64(began)).Sizes.Need, tr.at(tr.epoch()).Sizes.Need
@@ -130,13 +134,14 @@ func (tr *mail) lookUp(m *machine, fingerprint string, began float64, least, mos
 	if item.Status == client.Popular {
 		tr.expect("count", m, item.Count <= most && (outage || 4*item.Count >= 3*least), "%s", complaint)
 	}
+	listed := item.Status == client.Popular || mayBeHeld && item.Certified()
 	switch {
 	case most < min(needThen, needNow):
-		tr.expect("not listed", m, item.Status != client.Popular && (outage || err == nil), "%s", complaint)
+		tr.expect("not listed", m, item.Status != client.Popular && !item.Certified() && (outage || err == nil), "%s", complaint)
 	case least >= max(needThen, needNow) && after:
-		tr.expect("listed after the outage", m, item.Status == client.Popular, "%s", complaint)
+		tr.expect("listed after the outage", m, listed, "%s", complaint)
 	case least >= max(needThen, needNow) && !outage:
-		tr.expect("listed", m, item.Status == client.Popular, "%s", complaint)
+		tr.expect("listed", m, listed, "%s", complaint)
 	}
 }
 
