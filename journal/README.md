@@ -28,6 +28,8 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [late-proofs](late-proofs.md) | a committee proves what is unlisted, however late |
 | [event-time](event-time.md) | in the streams build, a report is true for ever, and a prover needs no debts |
 | [the-lease](the-lease.md) | why a new listing waits, and for how long |
+| [the-long-lease](the-long-lease.md) | why a listing waits 16 s among over 65 members, and the cheaper ways that we found or rejected |
+| [notes-have-whole-items](notes-have-whole-items.md) | why past listings are fetched with their fingerprints, and what that costs |
 | [scoring-at-the-certificate](scoring-at-the-certificate.md) | mail is scored before the lease ends; three ways to shorten the lease that lost |
 | [what-protocol-7-costs](what-protocol-7-costs.md) | those two under `siege`, and the checks of long faults |
 | [popular-and-reported](popular-and-reported.md) | why claims are the default, with two statuses; and stamps need several sources |

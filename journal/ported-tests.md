@@ -194,6 +194,20 @@ The corpus ran only where any claims are trusted, with no window. It now also ru
 
 Read: the first run asks for all that it did. The second is new, and **easier** than the first: it shows none of the corpus's own spam marked. The tests of stamps are stricter.
 
+## The long lease
+
+`TestAFloodThatIsAimedAtACommitteeHoldsItsItemsUpOnlyBriefly` allowed 20 s for the work and 10 s for the lease. [The lease there](the-long-lease.md) is now 8 s longer, and the run took 30.3 s. It allows the same 20 s, and 18 for the lease.
+The set-up of `TestAWipedPeerThatLiarsVouchForDeniesNoListedItem` waits as much longer for its listing.
+
+## Notes with whole items
+
+| test | why it went | what replaces it |
+|---|---|---|
+| `export.TestAnUnnamedListingOfASchemeThatWasVotedOutIsLeftOut` (F7) | Its stand-in for a node gave a hash and no name, so no change to a node could make it pass | `TestAFetchedListingOfASchemeThatWasVotedOutIsLeftOut` in `e2e/mail`: a real node misses a listing, fetches it, and exports before and after the vote |
+| `inlet.TestAnItemEndsALongerOneThatWasFetched` (X7) | Likewise: its stand-in had nothing of the longer item | The test of that name in `e2e/mail`, which also asks through a strict Unbound |
+
+`TestAnExportServesRbldnsdAndRspamd` now deletes the names of the listing that was fetched, so that Rspamd is still shown to find a hash.
+
 ## For the new counting plane
 
 These marked tests lay inside packages that go with the old plane. Each is now in `ambush` under the same name, on whole peers, and fails for the same reason.

@@ -42,5 +42,5 @@ Those of H10, H12 and U7 wait for the very listing that is now held. H2's passes
 
 ## What is left
 
-- A node whose only way to the rest is through liars can be given heads that leave an entry out, and so deny it for up to 21 s after a head has covered it (U7).
+- Liars who are a node's only way to the rest could outlast it (U7). [The long lease](the-long-lease.md) came of that.
 - A split over a roster change that lasts sixteen epochs, or a majority that is written off (D37).

@@ -57,6 +57,9 @@ func testExport(t *testing.T, h trace.Header) {
 	n.awaitStatus(0, "claim", digests["missed"], client.NotPopular)
 	must(t, n.Restart(own))
 	n.dig(own, "127.0.0.3", digests["missed"], "A")
+	must(t, n.Kill(own)) // It loses the name, so that the files have a hash too.
+	must(t, os.RemoveAll(filepath.Join(n.nodeDir(own), "data", "remembered", "names.v1")))
+	must(t, n.Restart(own))
 	n.list(digests["lapsed"], digests["allowed"], digests["cleared"])
 	n.allow(own, "fingerprint "+digests["allowed"])
 	n.clearKey(digests["cleared"], false)

@@ -25,6 +25,8 @@ const (
 	returning                 // the last plea that the receiver signed under an earlier id
 	piece                     // the next bytes of a plea, for a follower. The giving has its last
 	more                      // asks for what follows a piece
+	recalling                 // asks for the pleas of members that no roster names any more
+	recalled                  // one of those
 )
 
 // Carries says whether a frame is for [Exchange.Receive].
@@ -71,6 +73,7 @@ type Exchange struct {
 type link struct {
 	source
 	client
+	recall
 	busy bool
 }
 
@@ -148,6 +151,10 @@ func (x *Exchange) Receive(now time.Duration, from roster.ID, frame []byte) erro
 	case more:
 		l.resume()
 		return r.End()
+	case recalling:
+		return errors.Join(r.End(), x.takeRecalling(from, &l.recall))
+	case recalled:
+		return x.takeRecalled(&l.recall, r.Rest())
 	case returning:
 		return x.takeFormer(&l.source, r.Rest())
 	}
@@ -170,13 +177,15 @@ func (x *Exchange) Tick(now time.Duration, cutOff bool, send func(to roster.ID, 
 		if !l.greeted && (slices.Contains(x.neighbours, id) || l.greetedUs && id < params.FirstGuest) {
 			l.greeted = true
 			reply([]byte{0, greeting})
+			x.askForFormer(&l.recall, reply)
 		}
 		if cutOff && !x.cutOff { // What came in this tick may have waited through a pause.
 			l.oweAll()
 		}
 		x.serve(now, id, &l.client, reply)
+		x.giveFormer(now, id, &l.recall, reply)
 		x.fetch(now, id, &l.source, reply)
-		if l.busy = false; len(l.queue) > 0 || len(l.wants) > 0 {
+		if l.busy = false; len(l.queue) > 0 || len(l.wants) > 0 || len(l.ungiven) > 0 {
 			x.wake(id)
 		}
 	}

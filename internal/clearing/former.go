@@ -27,15 +27,16 @@ func (b *Book) retire(p *Plea) {
 		return
 	}
 	b.former[p.Key] = Later(b.former[p.Key], p)
-	newestFirst := func(x, y *Plea) int {
-		return cmp.Or(cmp.Compare(y.Edition.Roster, x.Edition.Roster), x.Signer.compare(y.Signer))
-	}
 	bytes := 0
 	for _, kept := range slices.SortedFunc(maps.Values(b.former), newestFirst) {
 		if bytes += len(kept.encoded) + pleaCostBytes; bytes > maxFormerBytes {
 			delete(b.former, kept.Key)
 		}
 	}
+}
+
+func newestFirst(x, y *Plea) int {
+	return cmp.Or(cmp.Compare(y.Edition.Roster, x.Edition.Roster), x.Signer.compare(y.Signer))
 }
 
 // Kept returns all the pleas that belong on the disk, but for the unsaved.

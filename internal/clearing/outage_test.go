@@ -85,18 +85,41 @@ func TestAPowerCutWhileAThirdAreSilentHoldsNoAnswerBack(t *testing.T) {
 }
 
 func TestSnapshotsVouchForNothingHoweverLongTheRestAreAway(t *testing.T) {
-	if knownbug.Open(t, "P66", `answers without the clearing`) {
-		return
-	}
 	loseAClearing(t, func(n *resident) { n.Intact, n.Rebooted, n.Sound = true, true, true })
 }
 
+// The five see just what they would after a power cut, beside two silent liars.
+func TestSnapshotsVouchForNothingThoughFewAreAway(t *testing.T) {
+	if !knownbug.Open(t, "P166", `answers without the clearing`) {
+		loseAClearingWhile(t, 2, func(n *resident) { n.Intact, n.Rebooted = true, true })
+	}
+}
+
+func TestARebootedMajorityAnswersOnceOneMoreIsBack(t *testing.T) {
+	w := newTown(t, 5)
+	w.disconnect(w.nodes[0])
+	w.disconnect(w.nodes[1])
+	for _, n := range w.nodes[2:] {
+		n.Rebooted, n.Sound = true, true
+	}
+	w.run(time.Minute)
+	w.connect(w.nodes[1])
+	w.run(5 * time.Second)
+	for _, n := range w.nodes[1:] {
+		if n.Behind() {
+			t.Errorf("node %d still waits", n.id)
+		}
+	}
+}
+
 // Four of seven start with no pleas, while the askers are away.
-func loseAClearing(t *testing.T, started func(*resident)) {
+func loseAClearing(t *testing.T, started func(*resident)) { loseAClearingWhile(t, 3, started) }
+
+func loseAClearingWhile(t *testing.T, absent int, started func(*resident)) {
 	w := newTown(t, 7)
 	w.askEnough(asks(day, "news"))
 	w.await("news", true, 5*time.Second)
-	away, back := w.nodes[:3], w.nodes[3:]
+	away, back := w.nodes[:absent], w.nodes[absent:]
 	for _, n := range back {
 		w.wipe(n)
 		started(n)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
@@ -116,9 +115,6 @@ func TestAMemberThatReturnsIsHandedItsLastPleaThoughDisksWereReplacedInTurn(t *t
 }
 
 func TestAMemberThatNoRosterNamesAnyMoreIsHandedItsLastPlea(t *testing.T) {
-	if knownbug.Open(t, "B3", `it may sign: true; it has been handed <nil>`) {
-		return
-	}
 	leaveAndReturn(t, newTown(t, 5), roster.Kept, replaceDisks)
 }
 

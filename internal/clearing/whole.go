@@ -64,7 +64,7 @@ func (x *Exchange) catchUp(now time.Duration) {
 		return
 	}
 	fewAreAway := !x.Follows && m.all-m.level <= mayStayAway(m.all, x.book.Voices().members)
-	x.Rebooted = x.Rebooted && !fewAreAway && !x.Sound
+	x.Rebooted = x.Rebooted && !fewAreAway
 	if x.vouchedFor(m) {
 		x.behind, x.assured = false, true
 	} else if x.Sound && (fewAreAway || 2*(m.whole+m.resigned) >= m.all) {

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
@@ -50,16 +49,5 @@ func TestASchemeThatWasVotedOutIsLeftOut(t *testing.T) {
 		if l, err := readUnder(t, scheme, pastClaim); err != nil || len(l.Remembered) != want || len(l.Unnamed) > 0 {
 			t.Errorf("under %s: got %+v, %v", scheme, l, err)
 		}
-	}
-}
-
-func TestAnUnnamedListingOfASchemeThatWasVotedOutIsLeftOut(t *testing.T) {
-	if knownbug.Open(t, "F7", `still has the claim's hash`) {
-		return
-	}
-	if l, err := readUnder(t, "stamp"); err != nil {
-		t.Fatal(err)
-	} else if len(l.Unnamed) > 0 {
-		t.Error("the export of a network of stamps still has the claim's hash")
 	}
 }

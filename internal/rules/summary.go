@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -32,6 +33,8 @@ type Ref struct {
 
 // A Note is what is kept of an entry.
 type Note struct {
+	// Name is its item, after ReportedMark if it was only reported. The summaries of protocols 6 and 7 have only the Hash of that.
+	Name      evidence.Item
 	Hash      uint64
 	CountedIn uint64
 	Count     int
@@ -53,10 +56,26 @@ func SummaryOf(p Proposal, bars Bars) Summary {
 		if bars.Reported(e) {
 			e.Item = ReportedMark + e.Item
 		}
-		s.Notes[i] = Note{NoteHash(e.Item), e.CountedIn, e.Count}
+		s.Notes[i] = Note{e.Item, NoteHash(e.Item), e.CountedIn, e.Count}
 	}
 	return s
 }
+
+// Unnamed returns an update's summary as protocols 6 and 7 made it.
+func (s Summary) Unnamed() Summary {
+	s.Notes = slices.Clone(s.Notes)
+	for i := range s.Notes {
+		s.Notes[i].Name = ""
+	}
+	return s
+}
+
+// The byte after a summary's time says which of these it is.
+const (
+	plainSummary byte = iota
+	firstSummary
+	namedSummary
+)
 
 // strides keep the way from a head to a note short. A head's past also has the last summary of an earlier minute, and of an earlier hour.
 var strides = [...]time.Duration{time.Minute, time.Hour}
@@ -125,13 +144,21 @@ func readRefs(in *wire.Reader, most int) (refs []Ref) {
 
 // Pack returns the summary as it is hashed, stored and sent.
 func (s Summary) Pack() []byte {
-	b := append(binary.AppendUvarint(make([]byte, 0, 16+38*len(s.Earlier)+13*len(s.Notes)), uint64(s.TimeMS)), 0)
+	form := plainSummary
 	if s.First {
-		b[len(b)-1] = 1
+		form = firstSummary
+	} else if len(s.Notes) > 0 && s.Notes[0].Name != "" {
+		form = namedSummary
 	}
+	b := append(binary.AppendUvarint(make([]byte, 0, 16+38*len(s.Earlier)+40*len(s.Notes)), uint64(s.TimeMS)), form)
 	b = packRefs(b, s.Earlier)
 	for _, n := range s.Notes {
-		b = wire.AppendInt(binary.AppendUvarint(binary.BigEndian.AppendUint64(b, n.Hash), n.CountedIn), n.Count)
+		if form == namedSummary {
+			b = wire.AppendSized(b, []byte(n.Name))
+		} else {
+			b = binary.BigEndian.AppendUint64(b, n.Hash)
+		}
+		b = wire.AppendInt(binary.AppendUvarint(b, n.CountedIn), n.Count)
 	}
 	return b
 }
@@ -139,17 +166,32 @@ func (s Summary) Pack() []byte {
 // ReadSummary is the inverse of Pack.
 func ReadSummary(packed []byte) (Summary, error) {
 	in := wire.NewReader(packed)
-	at, first := in.Uint64(), in.Byte()
-	s := Summary{TimeMS: int64(at), First: first == 1, Earlier: readRefs(in, MaxNames)}
+	at, form := in.Uint64(), in.Byte()
+	s := Summary{TimeMS: int64(at), First: form == firstSummary, Earlier: readRefs(in, MaxNames)}
 	for in.More() && len(s.Notes) < MaxEntries {
-		var hash [8]byte
-		in.Fill(hash[:])
-		s.Notes = append(s.Notes, Note{binary.BigEndian.Uint64(hash[:]), in.Uint64(), in.Int()})
+		s.Notes = append(s.Notes, readNote(in, form))
 	}
-	if first > 1 || slices.ContainsFunc(s.Earlier, func(r Ref) bool { return r.TimeMS >= s.TimeMS }) {
+	misdated := slices.ContainsFunc(s.Earlier, func(r Ref) bool { return r.TimeMS >= s.TimeMS })
+	if misdated || form > namedSummary || form == namedSummary && s.Notes == nil {
 		in.Fail()
 	}
 	return s, in.End()
+}
+
+func readNote(in *wire.Reader, form byte) (n Note) {
+	if form == namedSummary {
+		n.Name = evidence.Item(in.Sized())
+		n.Hash = NoteHash(n.Name)
+		if size := len(strings.TrimPrefix(string(n.Name), ReportedMark)) - 1; size < evidence.MinFingerprintBytes || size > evidence.MaxFingerprintBytes {
+			in.Fail()
+		}
+	} else {
+		var hash [8]byte
+		in.Fill(hash[:])
+		n.Hash = binary.BigEndian.Uint64(hash[:])
+	}
+	n.CountedIn, n.Count = in.Uint64(), in.Int()
+	return n
 }
 
 // Ref returns the summary's name.

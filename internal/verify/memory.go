@@ -33,8 +33,9 @@ func (v Verifier) memory(c client.MemoryCertificate) (string, error) {
 	if c.Status == client.Reported {
 		name = rules.ReportedMark + item
 	}
-	note := rules.Note{Hash: rules.NoteHash(name), CountedIn: c.CountedIn, Count: c.Count}
-	if !slices.Contains(last.Notes, note) || c.Status != client.Popular && c.Status != client.Reported {
+	note := rules.Note{Name: name, Hash: rules.NoteHash(name), CountedIn: c.CountedIn, Count: c.Count}
+	unnamed := rules.Note{Hash: note.Hash, CountedIn: c.CountedIn, Count: c.Count}
+	if !slices.Contains(last.Notes, note) && !slices.Contains(last.Notes, unnamed) || c.Status != client.Popular && c.Status != client.Reported {
 		return "", fmt.Errorf("its last summary has no note of %v as %.20q, with %d holders in epoch %d", item, c.Status, c.Count, c.CountedIn)
 	}
 	return fmt.Sprintf("%v was listed with %d holders (%s), counted in epoch %d; that is in the past of a head: %s", item, c.Count, c.Status, c.CountedIn, signed), nil

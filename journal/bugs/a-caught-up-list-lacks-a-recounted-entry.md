@@ -5,6 +5,10 @@
 **How it shows.** Two wiped peers give a list that is not stale 1.3 s after their start. It lacks an entry that most had shown, and that is in its last epoch. The one that we traced shows a recount of that item 2 s later.
 On real processes, the promise check's scene `turnover` (seed 4010901) also found a list that lacked an entry just after a start. We did not trace that one.
 
-**Cause, as a guess from the record.** The peer fetches only the later entry, and holds it for its lease, with no earlier one to show meanwhile. No fix was tried.
+**Cause.** A peer that catches up skipped an old update if its list already had as much. That counted entries which were still held. So it had the recount, in its lease, and no earlier entry to show meanwhile.
 
-**Test,** expected to fail: `TestTheSeedWithWipesDuringARecount`.
+**Fix.** It lists every update that a trusted head names, whatever else it has. The list is then a function of the head. It still checks no signature until it has caught up.
+
+**Cost.** Such an update is written to the log twice: by its hash, and again once it has been checked.
+
+**Tests.** `TestAWipedPeerShowsTheEntryBeforeARecountThatIsHeld`, `TestTheSeedWithWipesDuringARecount`.

@@ -10,11 +10,11 @@
 
 **Such pleas were not spread,** so they were lost once all of the member's neighbours had lost their disks, even in turn. They now travel as any other does, while a kept roster names the key. With a window that is until 1,024 more keys have gone.
 
-**What remains.** With no window it is for eight versions, and beyond 1,024 members not at all. To take a plea whose key no roster names would let liars fill that room with made-up members.
-So the rest needs a new protocol: the sender must prove that the key had that id, or rosters with no window must name former keys too. A member could instead drop its old requests when it is handed none, but that loses true ones (C11).
+**After that they were lost again:** with no window after eight versions, and beyond 1,024 members at once. To take a plea whose key no roster names would let liars fill that room with made-up members.
+So a member that is new, or has lost its disk, asks its neighbours for all such pleas, and keeps those that most of them give. A third would be enough where all are neighbours, but elsewhere liars are over a third of half of the neighbourhoods.
 
-**Tests.** `TestAMemberThatReturnsIsHandedItsLastPlea`, `TestAMemberThatReturnsIsHandedItsLastPleaThoughDisksWereReplacedInTurn`, `TestOthersPleasCountUntilTheyHaveNoVoiceAndAreKeptForTheirReturn`.
+**Not built.** A head that names every plea would do too, but each witness would have to hold a liar's latest plea before it voted. A member could drop its old requests when it is handed none, but that loses true ones (C11).
 
-**Cost.** A new frame, and up to 40 MiB of pleas in memory and on disk.
+**Tests.** `TestAMemberThatReturnsIsHandedItsLastPlea`, `TestAMemberThatReturnsIsHandedItsLastPleaThoughDisksWereReplacedInTurn`, `TestAMemberThatNoRosterNamesAnyMoreIsHandedItsLastPlea`, `TestAFormerPleaOutlastsEveryDiskWhileItsKeyIsOnNoRoster`, `TestAThirdCannotMakeUpAFormerPlea`, `TestOthersPleasCountUntilTheyHaveNoVoiceAndAreKeptForTheirReturn`.
 
-**Expected to fail,** for what remains: `TestAMemberThatNoRosterNamesAnyMoreIsHandedItsLastPlea`.
+**Cost.** Three new frames, and up to 40 MiB of pleas in memory and on disk.

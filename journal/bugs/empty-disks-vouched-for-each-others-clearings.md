@@ -19,6 +19,8 @@ Every power cut after which one member stays away would then stop all listing fo
 
 A tester of this fix found that one more restart ended the doubt (J62). It is now noted on disk, as a loss is (`pleas.TestARestartDoesNotHideAReboot`).
 
-**What remains.** With fewer away, or after those epochs, snapshots still vouch for each other. They look just like a power cut beside silent liars.
+**That wait ended after four epochs,** however many were away, and snapshots then vouched for each other. It no longer ends (`TestSnapshotsVouchForNothingHoweverLongTheRestAreAway`). So three of five that come back from a power cut flag nothing until a fourth does, or the authorities drop one (`TestARebootedMajorityAnswersOnceOneMoreIsBack`).
 
-**Expected to fail,** for that: `TestSnapshotsVouchForNothingHoweverLongTheRestAreAway`.
+**Not built: heads that name the clearings.** A model that reviewed the design proposed that. But the members that were rolled back are a quorum in this scene, so they sign a head without the clearing. It would not change one answer.
+
+**What remains** is the limit P166. With at most 38% away, snapshots look just like a power cut beside silent liars (`TestSnapshotsVouchForNothingThoughFewAreAway`, expected to fail).

@@ -8,11 +8,8 @@
 
 **Fix.** Names of other schemes are dropped, with their hashes.
 
-**What remains.** A hash with no name does not show its scheme, and stays for up to a week. A reader that looks only under the network's schemes never meets it.
-To leave it out takes a new protocol: a summary's note, which heads vouch for, has only a hash, an epoch and a count. To drop all hashes from before the vote would lose true listings of the other scheme.
+**A hash with no name** does not show its scheme, and a node had only a hash of each listing that it fetched. Summaries now have [whole items](../notes-have-whole-items.md).
 
-**Tests.** `TestASchemeThatWasVotedOutIsLeftOut` (internal/export).
+**What remains.** The hashes that [still have no name](../../docs/acting.md) stay for up to a week. A reader that looks only under the network's schemes never meets them. To drop all hashes from before the vote would lose true listings of the other scheme.
 
-**Cost.** None.
-
-**Expected to fail,** for what remains: `TestAnUnnamedListingOfASchemeThatWasVotedOutIsLeftOut`.
+**Tests.** `TestASchemeThatWasVotedOutIsLeftOut` (internal/export), and `TestAFetchedListingOfASchemeThatWasVotedOutIsLeftOut` (e2e/mail).

@@ -1,4 +1,4 @@
-# Liars gave a node heads that left a listing out (U7): narrowed
+# Liars gave a node heads that left a listing out (U7)
 
 **Found by** the model that wrote [the lease](../the-lease.md), by reading.
 
@@ -16,9 +16,9 @@
 
 **What failed.** Owing it at once left 0.8 s with true dates. But a hoarded head, shown to the voters and not to the proposer, then spoils any ballot: `TestHoardsShownToSomeJurorsMakeNobodyStale` failed. Owing what one has only voted for would be easier still to abuse.
 
-**What is left.** A head that is signed just before the update is named may be dated 4 s ahead, and is fresh for 9 s. Honest clocks and slow ballots need both. That outlasts the lease by about 7 s at worst, and only a longer lease ends it.
-In a sparse network a node cannot ask for a quorum of its neighbours: by arithmetic, with 38% out of play a fifth would be stale.
+**What that left.** A head that is signed just before the update is named could be dated 4 s ahead, and is fresh for 9 s. In a sparse network a node cannot ask for a quorum of its neighbours: by arithmetic, with 38% out of play a fifth would be stale.
+[The long lease](../the-long-lease.md) closes that, but for followers of 13 to 65 members (U207), and epochs under 30 s (U208).
 
-**Cost.** None was seen.
+**Tests.** `TestNoHeadLeavesOutWhatAnEarlierOneNames`, `TestWhereAllAreNeighboursNobodyBehindLiarsDeniesAShownItem`, `TestHeadsThatAreDatedAheadLetNobodyDenyAShownItem`, `TestNobodyDeniesAShownItemThoughClocksAreAsFarApartAsTheyMayBe` (internal/lab/ambush), and `TestAFollowerOfFewMembersDeniesOnlyWhileItHearsAQuorum` (internal/follower).
 
-**Tests.** `TestNoHeadLeavesOutWhatAnEarlierOneNames`, `TestWhereAllAreNeighboursNobodyBehindLiarsDeniesAShownItem`. **Expected to fail:** `TestHeadsThatAreDatedAheadLetNobodyDenyAShownItem` (internal/lab/ambush).
+**Expected to fail:** `TestAFollowerOfFortyMembersDeniesNoShownItemBehindLiars` (U207), `TestNobodyDeniesAShownItemBehindLiarsThoughEpochsAreShort` (U208).

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/core/store"
@@ -61,7 +63,8 @@ func (f *Feed) FindGaps(now role.Moment, r *roster.Roster, neighbours []roster.I
 	f.vouchedLately = c.lately > 0 && 2*(c.vouching-c.lately) < c.all
 	f.levelWithNearlyAll = c.all-c.level <= c.all/params.CutShare
 	_, isMember := r.Member(f.owner.Self)
-	f.hearsNoQuorum = isMember && c.all == r.Len()-1 && c.heard+1 < rules.Quorum(r.Len(), r.Len())
+	self := lo.Ternary(isMember, 1, 0)
+	f.hearsNoQuorum = c.all+self == r.Len() && c.heard+self < rules.Quorum(r.Len(), r.Len())
 	f.Standing.Gaps = f.hasGaps(now, c, isMember && c.level == r.Len()-1)
 	wasOutvoted := f.outvoted
 	if f.outvoted = !f.Standing.Gaps && 2*(c.level+c.lingering+c.refuted) < c.all; wasOutvoted && !f.outvoted {

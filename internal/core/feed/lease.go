@@ -27,20 +27,52 @@ type leases struct {
 	led uint64
 	// listing has the latest version and epoch in which an update had entries.
 	listing wire.Period
+	// tookAt is when the last update came.
+	tookAt time.Duration
 }
 
 // A crop has the entries of one update.
 type crop struct {
 	update  *record
 	entries []rules.Entry
-	// named is the earliest date of a head that began its lease.
-	named time.Time
-	// due is when that ends by the monotonic clock, which no lying proposer can backdate. A peer that
-	// catches up has only the dates. All wait for those too, so nothing that was shown is held again after a start.
-	due time.Duration
+	// namer is the earliest head that began its lease.
+	namer *record
+	// It waits for least after its update, and for lease after the head before its namer.
+	// due is when that ends by the monotonic clock, which no lying proposer can backdate.
+	least, lease, due time.Duration
+	// prompt says that the peer was current when the head came. One that catches up may go by the dates instead.
+	prompt bool
 }
 
-func (f *Feed) lease() time.Duration { return params.Lease(f.owner.Genesis.Epoch) + params.HeadSpread }
+// overdue returns for how long a crop's lease has been over by the dates. Every peer waits for those, so it can tell after a start what it may have shown.
+func (c crop) overdue(wall time.Time) time.Duration {
+	return min(wall.Sub(c.update.time), wall.Sub(c.namer.time)+params.Idle) - c.lease
+}
+
+// over says whether no peer can deny a crop any more. One that came while the peer was catching up may go
+// by the dates too, with a margin for its clock. lead is how far that may be ahead of the namer's.
+func (c crop) over(now clock.Time, lead time.Duration) bool {
+	afterUpdate, afterHead := now.Mono >= c.update.came+c.least, now.Mono >= c.due
+	if !c.prompt {
+		afterUpdate = afterUpdate || now.Wall.Sub(c.update.time) >= c.least+2*clock.Skew
+		afterHead = afterHead || now.Wall.Sub(c.namer.time)+params.Idle >= c.lease+lead
+	}
+	return afterUpdate && afterHead && c.overdue(now.Wall) >= 0
+}
+
+func (f *Feed) shortLease() time.Duration {
+	return params.Lease(f.owner.Genesis.Epoch) + params.HeadSpread
+}
+
+// WaitsForDates says whether some peers of a version cannot tell that liars are their only way to the rest. Those deny
+// for as long as a head's date lets them. The version before counts too, since its last heads may still be fresh.
+func (f *Feed) WaitsForDates(version uint64) bool {
+	sparse := func(version uint64) bool {
+		r := f.owner.Rosters.Version(version)
+		return r != nil && r.Len()-1 > r.Sizes.Links
+	}
+	return f.owner.Genesis.Epoch >= params.LongLeaseEpoch && (sparse(version) || sparse(version-1))
+}
 
 // hold puts an update's entries on the list.
 func (f *Feed) hold(p wire.Period, entries []rules.Entry) {
@@ -67,25 +99,33 @@ func (f *Feed) sow(update *record, entries []rules.Entry) {
 func (f *Feed) startLeases(head *record, since time.Duration) {
 	f.led = max(f.led, head.name.Version, head.anchors())
 	f.limitProlonging()
-	end := since
-	if head.prompt && f.Standing.Stale(f.Standing.judgedAt) == "" {
-		if end -= params.Idle; f.heads.firm != nil {
-			end = max(end, f.heads.firm.Came)
-		}
-		end += f.lease()
+	prompt := head.prompt && f.Standing.Stale(f.Standing.judgedAt) == ""
+	began := lo.Ternary(prompt, since-params.Idle, f.tookAt)
+	if f.heads.firm != nil {
+		began = max(began, f.heads.firm.Came)
+	}
+	lease, least := f.shortLease(), params.Silence
+	if f.WaitsForDates(head.name.Version) {
+		lease, least = params.LongLease, params.LongLease
 	}
 	for _, c := range f.sown {
-		c.named, c.due = head.time, end
+		c.namer, c.prompt, c.lease, c.least, c.due = head, prompt, lease, least, began+lease
 		f.crops = append(f.crops, c)
 	}
 	f.sown = nil
 	for i, c := range f.crops { // Heads form no chain, so they can come in any order.
-		if head.time.Before(c.named) && head.time.After(c.named.Add(-params.Fresh)) && slices.Contains(head.names, c.update.name) {
-			f.crops[i].named = head.time
+		if head.time.Before(c.namer.time) && head.time.After(c.namer.time.Add(-params.Fresh)) && slices.Contains(head.names, c.update.name) {
+			f.crops[i].namer = head
 		}
 	}
 	// Or a peer that catches up would hold a second copy of the list.
-	f.Reap(clock.Time{Wall: head.time.Add(-2 * clock.Skew), Mono: since})
+	f.crops = slices.DeleteFunc(f.crops, func(c crop) bool {
+		old := !c.prompt && c.overdue(head.time) >= 4*clock.Skew
+		if old {
+			f.List.Show(c.entries...)
+		}
+		return old
+	})
 }
 
 // prolongLeases takes a new firm head. Ballots overlap, so it may leave out what another has named.
@@ -96,18 +136,32 @@ func (f *Feed) prolongLeases(head *record, came time.Duration) {
 	owed := f.coverAnew(head.names)
 	for i, c := range f.crops {
 		if len(owed) > 0 && c.update.place >= owed[0].place && c.update.visited != f.visit {
-			f.crops[i].due = max(c.due, came+f.lease())
+			f.crops[i].due = max(c.due, came+f.shortLease())
 		}
 	}
 }
 
 // Reap shows the crops that are due.
+//
+// One that was due by the dates when the peer started may have been shown before. It is shown
+// again at once, and the peer is Hasty until its lease is sure to be over.
 func (f *Feed) Reap(now clock.Time) {
+	f.Standing.Hasty = false
 	f.crops = slices.DeleteFunc(f.crops, func(c crop) bool {
-		due := now.Mono >= c.due && min(now.Wall.Sub(c.update.time), now.Wall.Sub(c.named)+params.Idle) >= f.lease()
-		if due {
+		over := c.over(now, f.clockLead(c.namer))
+		hasty := !over && !c.prompt && c.overdue(now.Wall) >= now.Mono
+		if over || hasty {
 			f.List.Show(c.entries...)
 		}
-		return due
+		f.Standing.Hasty = f.Standing.Hasty || hasty
+		return over
 	})
+}
+
+// clockLead returns how far the peer's clock may be ahead of the one that dated a head. Another head of that proposer's shows it by its age when it came.
+func (f *Feed) clockLead(head *record) time.Duration {
+	if h := f.heads.newest; h != nil && h.Update().Proposer == head.proposer {
+		return min(h.Came-h.Made-params.HeadSpread, 2*clock.Skew)
+	}
+	return 2 * clock.Skew
 }

@@ -55,20 +55,13 @@ func (f *Feed) noteParent(head *record) {
 	}
 }
 
-// sum returns a whole head's past, the updates that it adds to its parent's, and the summaries that join those.
-// A closing head has no past: former members can make one.
-func (f *Feed) sum(head rules.Proposal) (past []rules.Ref, added []*record, made []rules.Summary) {
-	if head.Jury == rules.ClosingHead {
-		return nil, nil, nil
-	}
+// additions returns the past of a whole head's parent, and the updates that the head adds to it.
+func (f *Feed) additions(head rules.Proposal) (past []rules.Ref, added []*record) {
 	parent := f.parentOf(head)
 	if parent != nil {
 		past = parent.past
 	}
-	added = f.beyond(parent, head)
-	refs := lo.Map(added, func(r *record, _ int) rules.Ref { return f.refOf(r) })
-	past, made = rules.Sum(past, refs, head.Time)
-	return past, added, made
+	return past, f.beyond(parent, head)
 }
 
 // beyond returns the updates that a head covers and its parent does not. It goes back in time from both
@@ -121,21 +114,32 @@ func (f *Feed) summaryOf(r *record) rules.Summary {
 
 // handOver gives the owner a certified head's new summaries, once. If some of its updates have expired, the owner must fetch those.
 func (f *Feed) handOver(r *record) {
-	if f.owner.Summed == nil || r == nil || r.handedOver || !f.confirms(r) {
+	if f.owner.Summed == nil || r == nil || r.handedOver || r.past == nil || !f.confirms(r) {
 		return
 	}
-	past, added, made := f.sum(rules.Proposal{Period: r.name.Period, Jury: r.jury, Time: r.time, Names: r.names})
-	if r.handedOver = slices.Equal(past, r.past); r.handedOver && made != nil {
-		for _, u := range added {
-			made = append(made, f.summaryOf(u))
+	head := rules.Proposal{Period: r.name.Period, Jury: r.jury, Time: r.time, Names: r.names}
+	parent, added := f.additions(head)
+	summaries := lo.Map(added, func(u *record, _ int) rules.Summary { return f.summaryOf(u) })
+	unnamed := lo.Map(summaries, func(s rules.Summary, _ int) rules.Summary { return s.Unnamed() }) // The log may have a head of protocol 7.
+	for _, summaries := range [][]rules.Summary{summaries, unnamed} {
+		past, made := rules.Sum(parent, lo.Map(summaries, func(s rules.Summary, _ int) rules.Ref { return s.Ref() }), r.time)
+		if r.handedOver = slices.Equal(past, r.past); r.handedOver {
+			if made != nil {
+				f.owner.Summed(f.read(r), append(made, summaries...))
+			}
+			return
 		}
-		f.owner.Summed(f.read(r), made)
 	}
 }
 
 // Past returns what a head that Holds must give as its past.
+// A closing head has none: former members can make one.
 func (b Book) Past(head rules.Proposal) []rules.Ref {
-	past, _, _ := b.sum(head)
+	if head.Jury == rules.ClosingHead {
+		return nil
+	}
+	parent, added := b.additions(head)
+	past, _ := rules.Sum(parent, lo.Map(added, func(r *record, _ int) rules.Ref { return b.refOf(r) }), head.Time)
 	return past
 }
 

@@ -1,6 +1,7 @@
 package feed_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,5 +39,33 @@ func TestNoWitnessThatHoldsAParentVotesForABreak(t *testing.T) {
 	}
 	if !continues(rulestest.Epoch + time.Second) {
 		t.Error("after an epoch with no head it refuses a break, so no head can follow")
+	}
+}
+
+func TestTheSummariesOfAHeadAreHandedOverInItsOwnForm(t *testing.T) {
+	at := network.Genesis.StartOf(2)
+	listing := network.Update(network.Proposal(at, rules.Entry{Item: rulestest.Item(1), Count: 9, CountedIn: 2}))
+	named := rules.SummaryOf(listing.Update().Proposal, rules.Bars{})
+	for _, want := range []rules.Summary{named, named.Unnamed()} {
+		var got []rules.Ref
+		disk := store.New(&rulestest.Log{})
+		f := feed.New(disk, feed.Owner{
+			Genesis: network.Genesis, Rosters: chainOf(network), Wants: func(wire.Period) bool { return true },
+			Summed: func(_ rules.Update, summaries []rules.Summary) {
+				for _, s := range summaries {
+					got = append(got, s.Ref())
+				}
+			},
+		})
+		head := network.Head(rules.FirmHead, at, listing.Name())
+		head.Past, _ = rules.Sum(nil, []rules.Ref{want.Ref()}, at)
+		now := role.Moment{Time: clock.Time{Wall: at, Mono: time.Minute}, Epoch: 2}
+		f.Take(now, listing, juries)
+		f.Take(now, network.Update(head), juries)
+		disk.StartSync(now.Mono)
+		disk.EndSync(nil)
+		if f.Synced(); !slices.Equal(got, []rules.Ref{head.Past[0], want.Ref()}) {
+			t.Errorf("for a head with the notes %+v it handed over %v", want.Notes, got)
+		}
 	}
 }

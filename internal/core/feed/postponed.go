@@ -39,24 +39,28 @@ func (f *Feed) Postpone(now role.Moment, from roster.ID, m wire.Message, u rules
 	if now.Wall.Sub(u.Time) < params.Fresh || u.IsHead() && u.Time.After(f.Newest) { // That may lead to all the others.
 		return false
 	}
-	name, since := u.Name(), now.Mono-params.OweAfter
+	f.tookAt = now.Mono
+	name := u.Name()
 	trusted := slices.ContainsFunc(f.waiting[name], func(head *record) bool { return head.trusted })
-	switch {
-	case !slices.ContainsFunc(u.Entries, adds) && f.postponed.bytes < params.WaitingBytes:
-		if f.postpone(name, unchecked{m, from, flow.Overhead + len(m.Body)}); len(f.waiting[name]) > 0 {
-			f.enterPostponed(name, since, trusted)
-		}
-		return true
-	case !trusted || f.superseded(u.Period):
+	if slices.ContainsFunc(u.Entries, adds) || f.postponed.bytes >= params.WaitingBytes {
+		return trusted && !f.superseded(u.Period) && f.takeHashed(unchecked{m, from, 0}, name, u.Proposal)
+	}
+	f.postpone(name, unchecked{m, from, flow.Overhead + len(m.Body)})
+	if len(f.waiting[name]) > 0 {
+		f.enterPostponed(name, now.Mono-params.OweAfter, trusted)
+	}
+	return true
+}
+
+// takeHashed logs an update on the word of a trusted head.
+func (f *Feed) takeHashed(m unchecked, name rules.Name, p rules.Proposal) bool {
+	if _, logged := f.disk.Append(wire.Message{Kind: HashedNote, Period: m.Period, Body: m.Body}); !logged {
 		return false
 	}
-	_, logged := f.disk.Append(wire.Message{Kind: HashedNote, Period: m.Period, Body: m.Body})
-	if logged {
-		f.postpone(name, unchecked{m, from, 0})
-		f.unsynced.Push(arrival{mark: f.disk.Appended(), update: rules.Update{Proposal: u.Proposal}, name: name, came: now.Mono, since: since, trusted: true})
-		f.taken++
-	}
-	return logged
+	f.postpone(name, unchecked{m.Message, m.from, 0})
+	f.unsynced.Push(arrival{mark: f.disk.Appended(), update: rules.Update{Proposal: p}, name: name, came: f.tookAt, since: f.tookAt - params.OweAfter, trusted: true})
+	f.taken++
+	return true
 }
 
 // ReplayHashed takes a HashedNote from the log.
@@ -70,17 +74,26 @@ func (f *Feed) ReplayHashed(m wire.Message) {
 
 func (f *Feed) postpone(name rules.Name, u unchecked) {
 	p := &f.postponed
-	p.byName[name], p.bytes = u, p.bytes+u.bytes
-	p.order.Push(name)
+	before, known := p.byName[name]
+	p.byName[name], p.bytes = u, p.bytes+u.bytes-before.bytes
+	if !known {
+		p.order.Push(name)
+	}
 	f.Updates.Dismiss(name.Period, NameOf(name.Digest))
 }
 
-// enterPostponed is for a name that a head leads to.
+// enterPostponed is for a name that a head leads to. The list has as much as its entries, but perhaps
+// only in a later update that is still held. Others then show these, so they must be listed too.
 func (f *Feed) enterPostponed(name rules.Name, since time.Duration, trusted bool) {
-	if m := f.postponed.byName[name]; m.bytes > 0 && f.records[name] == nil {
-		u, _ := rules.ReadUpdate(m.Message) // It has been read before.
-		f.enter(arrival{update: rules.Update{Proposal: u.Proposal}, name: name, since: since, made: -params.Fresh, trusted: trusted})
+	m := f.postponed.byName[name]
+	if m.bytes == 0 || f.records[name] != nil {
+		return
 	}
+	u, _ := rules.ReadUpdate(m.Message) // It has been read before.
+	if len(u.Entries) > 0 && trusted && !f.superseded(u.Period) && f.takeHashed(m, name, u.Proposal) {
+		return
+	}
+	f.enter(arrival{update: rules.Update{Proposal: u.Proposal}, name: name, since: since, made: -params.Fresh, trusted: trusted})
 }
 
 // Resume gives back the update that was postponed first, to be taken as if it had just come. If it is false, it is fetched again.

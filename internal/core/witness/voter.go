@@ -125,6 +125,9 @@ func (w *Witness) attend(now role.Moment, heard func(roster.ID) bool, checks *in
 		if h.inTurn = h.inTurn || now.Mono >= w.turn(now, h.rank, h.Jury); !h.inTurn {
 			continue
 		}
+		if h.Jury != rules.BareHead && h.Time.After(now.Wall) && w.book.WaitsForDates(h.Version) { // It would let peers deny beyond params.LongLease.
+			continue
+		}
 		if h.vote == nil && !h.refused && w.mayJudge(h.Proposal) {
 			w.judge(now, h)
 		}

@@ -94,6 +94,9 @@ func (w *world) certified(item evidence.Item, ids ...roster.ID) bool {
 
 // lease returns the longest that a calm network holds a certified entry.
 func (w *world) lease() time.Duration {
+	if !w.Layout.Meshed() && w.Genesis.Epoch >= params.LongLeaseEpoch {
+		return params.LongLease + params.NameAfter
+	}
 	return params.Lease(w.Genesis.Epoch) + params.HeadSpread + params.NameAfter
 }
 

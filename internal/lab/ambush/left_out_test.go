@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/params"
@@ -23,17 +25,25 @@ import (
 // firm heads that leave it out, dated some time ahead, and give those to the small side alone, at their dates.
 // It returns for how long the item is denied after it was first shown.
 func leaveOut(t *testing.T, peers int, ahead, phase time.Duration) (denied time.Duration) {
-	a := newArena(t, peers, 5*time.Minute)
+	return leaveOutBy(newArena(t, peers, 5*time.Minute), ahead, phase, 0, 0)
+}
+
+// leaveOutBy also has the large side's clocks fast and the small side's slow, by skew, and gives each head late by the slow ones.
+func leaveOutBy(a *world, ahead, phase, skew, late time.Duration) (denied time.Duration) {
+	peers := len(a.peers)
 	site, rest, item := a.honest[:len(a.honest)/3], a.honest[len(a.honest)/3:], a.item(evidence.Stamp)
 	a.parted = func(x, y roster.ID) bool { return slices.Contains(site, x) && slices.Contains(rest, y) }
 	a.relink()
+	for _, id := range a.honest {
+		a.peers[id].ahead = lo.Ternary(slices.Contains(site, id), -skew, skew)
+	}
 	var head rules.Proposal
 	var voters []roster.ID
 	calm := true
 	a.Watch(scene.Heads, scene.While(&calm)).Do(func(_, _ roster.ID, m wire.Message) { head = headIn(m) })
 	a.run(15*time.Second + phase)
 	calm = false
-	ranked := a.Witnesses(1).Jurors
+	ranked := a.Witnesses(a.epoch()).Jurors
 	head.Jury, head.Proposer = rules.FirmHead, ranked[slices.IndexFunc(ranked, a.lies)]
 
 	lists := func(e rules.Entry) bool { return e.Item == item }
@@ -71,7 +81,7 @@ func leaveOut(t *testing.T, peers int, ahead, phase time.Duration) (denied time.
 			head.Time, voters, askAt = a.wall().Add(ahead), slices.Clone(a.liars), a.elapsed+params.HeadRation
 			tell(a.proposed(head), a.honest)
 		}
-		if len(hoard) > 0 && !a.wall().Before(hoard[0].Time) {
+		if len(hoard) > 0 && !a.wall().Before(hoard[0].Time.Add(skew+late)) {
 			tell(hoard[0].Message(), site)
 			hoard = hoard[1:]
 		}
@@ -83,7 +93,7 @@ func leaveOut(t *testing.T, peers int, ahead, phase time.Duration) (denied time.
 		}
 	})
 	if !a.flagged(item, rest...) || a.certifiedAt(item, site...) > 0 {
-		t.Fatalf("setting up: the large side says %v, and the small one %v", a.verdicts(item, rest...), a.verdicts(item, site...))
+		a.Fatalf("setting up: the large side says %v, and the small one %v", a.verdicts(item, rest...), a.verdicts(item, site...))
 	}
 	return denied
 }
@@ -106,7 +116,26 @@ func TestWhereAllAreNeighboursNobodyBehindLiarsDeniesAShownItem(t *testing.T) {
 }
 
 func TestHeadsThatAreDatedAheadLetNobodyDenyAShownItem(t *testing.T) {
-	if !knownbug.Open(t, "U7", `denied the item .* after it was shown`) {
-		needLeftOutWithin(t, 0, 72, 2*clock.Skew)
+	needLeftOutWithin(t, 0, 72, 2*clock.Skew)
+}
+
+func TestNobodyDeniesAShownItemThoughClocksAreAsFarApartAsTheyMayBe(t *testing.T) {
+	for _, ahead := range []time.Duration{clock.Skew, 2 * clock.Skew, 3 * clock.Skew} {
+		for phase := time.Duration(0); phase < params.Idle; phase += params.Idle / 2 {
+			t.Run(fmt.Sprint(ahead, "/", phase), func(t *testing.T) {
+				if denied := leaveOutBy(newArena(t, 72, 5*time.Minute), ahead, phase, clock.Skew, params.Fresh-params.Firm); denied > 0 {
+					t.Errorf("the small side denied the item %v after it was shown", denied)
+				}
+			})
+		}
+	}
+}
+
+func TestNobodyDeniesAShownItemBehindLiarsThoughEpochsAreShort(t *testing.T) {
+	if knownbug.Open(t, "U208", `denied the item .* after it was shown`) {
+		return
+	}
+	if denied := leaveOutBy(newArena(t, 72, 19*time.Second), 2*clock.Skew, 6*time.Second, 0, 0); denied > 0 {
+		t.Errorf("the small side denied the item %v after it was shown", denied)
 	}
 }

@@ -224,7 +224,7 @@ func (s *slice) play() (*SliceResult, error) {
 	s.every(params.Tick, s.watch)
 	s.Sleep(warmUp)
 	costs := s.measure(s.For + sliceDrain - warmUp)
-	for end := s.now + params.Lease(sliceEpoch) + s.Overtime; s.now < end && slices.ContainsFunc(s.followed, s.owed) && s.Sleep(time.Second); {
+	for end := s.now + params.LongLease + s.Overtime; s.now < end && slices.ContainsFunc(s.followed, s.owed) && s.Sleep(time.Second); {
 	}
 	return s.judge(costs), nil
 }

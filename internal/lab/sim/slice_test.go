@@ -84,7 +84,7 @@ func TestAFloodThatIsAimedAtACommitteeHoldsItsItemsUpOnlyBriefly(t *testing.T) {
 	}
 	needPromisesKept(t, r)
 	t.Logf("time to flag at the target: %+v; costs: %+v", r.FlagAtTarget, r.Costs)
-	if r.FlagAtTarget.P99 > 30 { // A listing may take 10 s more to be shown.
+	if r.FlagAtTarget.P99 > 38 { // It has 20 s to be certified, and 18 s more to be named and to wait for the long lease.
 		t.Errorf("an item of that committee took %.1f s", r.FlagAtTarget.P99)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -16,17 +17,27 @@ const maxUncutBytes = 31
 
 // endings has the listed and remembered items that need several labels, by their last bytes.
 type endings struct {
-	mu     sync.Mutex
-	begun  bool
-	cursor uint64
+	mu              sync.Mutex
+	begun           bool
+	cursor, awaited uint64
+	// read is what the past's FetchedNames was when its names were last read, and behind asks that they be read again.
+	read   atomic.Uint64
+	behind chan struct{}
 	items  map[evidence.Item]map[evidence.Item]bool
 }
 
 func ending(item evidence.Item) evidence.Item { return item[len(item)-evidence.MinFingerprintBytes:] }
 
-// EndsAnother says whether an item's name in the DNS may be above that of a longer one that is listed, or remembered by name.
+// EndsAnother says whether an item's name in the DNS may be above that of a longer one that is certified, listed, or remembered by name.
 func (in *Inlet) EndsAnother(item evidence.Item) bool {
 	e := &in.endings
+	if in.past.FetchedNames() != e.read.Load() {
+		select {
+		case e.behind <- struct{}{}:
+		default:
+		}
+		return true
+	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	changes, next, ok := in.node.List().ChangesToRemember(e.cursor, math.MaxInt)
@@ -35,6 +46,11 @@ func (in *Inlet) EndsAnother(item evidence.Item) bool {
 	}
 	for _, change := range changes {
 		e.set(change.Item, true)
+	}
+	var held []evidence.Item
+	held, e.awaited = in.node.List().Awaited(e.awaited)
+	for _, item := range held {
+		e.set(item, true)
 	}
 	for other := range e.items[ending(item)] {
 		if len(other) > len(item) {
@@ -46,11 +62,16 @@ func (in *Inlet) EndsAnother(item evidence.Item) bool {
 
 // followNames learns of listings that no question has met, and forgets what the node has. No listing is as short as an epoch.
 func (in *Inlet) followNames(ctx context.Context) {
+	epochs := time.NewTicker(in.genesis.Epoch)
+	defer epochs.Stop()
 	for from := uint64(0); ; {
+		fetched := in.past.FetchedNames()
 		from = in.readNames(from)
-		in.forgetEndings()
+		in.endings.read.Store(fetched)
 		select {
-		case <-time.After(in.genesis.Epoch):
+		case <-in.endings.behind:
+		case <-epochs.C:
+			in.forgetEndings()
 		case <-ctx.Done():
 			return
 		}
@@ -77,7 +98,7 @@ func (in *Inlet) forgetEndings() {
 	}
 	in.endings.mu.Unlock()
 	in.endings.setAll(slices.DeleteFunc(all, func(item evidence.Item) bool {
-		_, listed := in.node.List().Lookup(item)
+		_, listed := in.node.List().Certified(item)
 		_, remembered, whole := in.past.Search(item, time.Now())
 		return listed || remembered || !whole
 	}), false)

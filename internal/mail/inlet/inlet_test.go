@@ -12,7 +12,6 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -31,8 +30,9 @@ type fakeNode struct {
 	follows  bool
 	observed []evidence.Item
 	// dated is the time that the last of those was given.
-	dated time.Time
-	names []evidence.Item
+	dated   time.Time
+	names   []evidence.Item
+	fetched uint64
 	// synced is closed once the disk has all that was observed.
 	synced chan struct{}
 }
@@ -92,6 +92,8 @@ func (n *fakeNode) Search(i evidence.Item, _ time.Time) (age time.Duration, ok, 
 	}
 	return time.Hour, true, true
 }
+
+func (n *fakeNode) FetchedNames() uint64 { return n.fetched }
 
 func (n *fakeNode) Keep(evidence.Item) {}
 
@@ -393,13 +395,11 @@ func (n *fakeNode) Names(uint64) (popular, reported []evidence.Item, next uint64
 	return n.names, nil, 0, nil
 }
 
-func endsOneFromBeforeTheStart(t *testing.T, named bool) {
+func TestAnItemEndsALongerOneFromBeforeTheStart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		in, n := newInlet()
 		long, _ := evidence.NewItem(evidence.Claim, append(make([]byte, 12), item(0).Fingerprint()...))
-		if named {
-			n.names = append(n.names, long)
-		}
+		n.names = append(n.names, long)
 		go in.Run(t.Context())
 		if synctest.Wait(); !in.EndsAnother(item(0)) {
 			t.Error("the longer item is a hit, and the name above it does not exist")
@@ -407,11 +407,22 @@ func endsOneFromBeforeTheStart(t *testing.T, named bool) {
 	})
 }
 
-func TestAnItemEndsALongerOneFromBeforeTheStart(t *testing.T) { endsOneFromBeforeTheStart(t, true) }
-
-func TestAnItemEndsALongerOneThatWasFetched(t *testing.T) {
-	if !knownbug.Open(t, "X7", `the name above it does not exist`) {
-		endsOneFromBeforeTheStart(t, false)
+func TestAnItemEndsALongerOneFromWhenThatIsFetchedOrCertified(t *testing.T) {
+	long, _ := evidence.NewItem(evidence.Claim, append(make([]byte, 12), item(0).Fingerprint()...))
+	for name, learn := range map[string]func(*fakeNode){
+		"fetched":   func(n *fakeNode) { n.names, n.fetched = append(n.names, long), 1 },
+		"certified": func(n *fakeNode) { n.list.Hold(list.Entry{Item: long, Count: 9, CountedIn: 7}) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			in, n := newInlet()
+			go in.Run(t.Context())
+			synctest.Wait()
+			learn(n)
+			atOnce := in.EndsAnother(item(0))
+			if synctest.Wait(); !atOnce || !in.EndsAnother(item(0)) || in.EndsAnother(item(1)) {
+				t.Errorf("%s: the name above it exists at once: %v, and later: %v; another does: %v", name, atOnce, in.EndsAnother(item(0)), in.EndsAnother(item(1)))
+			}
+		})
 	}
 }
 

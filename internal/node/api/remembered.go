@@ -21,7 +21,7 @@ func rememberedRoutes() []route {
 	}, {
 		method: http.MethodGet, path: "/v1/remembered/names", handle: (*server).rememberedNames,
 		id: "rememberedNames", summary: "Read a page of the fingerprints that those hashes stand for",
-		description: "A name means nothing without its hash. A listing that the node has only fetched has no name.",
+		description: "A name means nothing without its hash. Some hashes have no name.",
 		params:      from, answer: client.Names{},
 		refusals: map[int]string{http.StatusInsufficientStorage: "The node's disk has failed."},
 	}}

@@ -59,7 +59,7 @@ func (s *Store) lacksAny(now time.Time) bool {
 	return possibly || len(s.gaps.rumours) > 0 && now.Sub(s.gaps.foundAt) <= MaxAge
 }
 
-// Names returns the next of the names that were noted, as they were given. It lacks those of fetched notes.
+// Names returns the next of the names that were noted, as they were given. It lacks those of notes that came with only a hash.
 func (s *Store) Names(from uint64) (popular, reported []evidence.Item, next uint64, err error) {
 	parts, err := s.names.Parts(from)
 	if len(parts) == 0 {
@@ -83,15 +83,21 @@ func (s *Store) Names(from uint64) (popular, reported []evidence.Item, next uint
 	return popular, reported, next, err
 }
 
+// FetchedNames counts those that have come from other nodes since the start. Each is among the Names before its note is found.
+func (s *Store) FetchedNames() uint64 { return s.fetchedNames.Load() }
+
 // KeepNames writes them, until ctx is done.
 func (s *Store) KeepNames(ctx context.Context, log *slog.Logger) { s.names.Run(ctx, log) }
 
-// name spools an item's, once between two flushes.
-func (s *Store) name(item evidence.Item, hash uint64) {
+// name spools an item's, once between two flushes, and returns the bytes that this took.
+func (s *Store) name(item evidence.Item, hash uint64) (size int) {
 	s.mu.RLock()
 	_, named := s.pending[hash]
 	s.mu.RUnlock()
-	if !named {
-		s.names.Append(hex.AppendEncode(nil, []byte(item)))
+	if named {
+		return 0
 	}
+	line := hex.AppendEncode(nil, []byte(item))
+	s.names.Append(line)
+	return len(line) + 1
 }

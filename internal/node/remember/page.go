@@ -17,7 +17,7 @@ import (
 )
 
 // maxPageKiB leaves room for the summary that passes it, in what a link takes.
-const maxPageKiB = 224
+const maxPageKiB = 208
 
 // The bits of a page's word.
 const (

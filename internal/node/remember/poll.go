@@ -90,7 +90,7 @@ func (s *Store) pageOfLoose(q query) ([]byte, error) {
 // A member that fails is not asked again, until under half are left and others are drawn.
 // It notes nothing before walked is closed, so that a note which has a certificate comes with it.
 func (s *Store) poll(ctx context.Context, net Network, since time.Time, walked <-chan struct{}) (h hearsay, ended bool) {
-	pace, credit, began := newPace(), maxUnbelieved, time.Now()
+	pace, credit, began := newPace(fetchBytesPerSecond), maxUnbelieved, time.Now()
 	net.Draw = impatient(net.Draw)
 	for from := uint64(0); ctx.Err() == nil && len(h.rumours) <= maxRumours; {
 		var pages []page

@@ -20,6 +20,8 @@ const (
 
 	pageKiB             = 64
 	fetchBytesPerSecond = 128 << 10
+	// walkBytesPerSecond brings as many notes as that does in a poll, which has only their hashes.
+	walkBytesPerSecond = 2 * fetchBytesPerSecond
 	// queryBytes is what a query counts for besides its page.
 	queryBytes = 1 << 10
 )
@@ -43,12 +45,14 @@ type walk struct {
 	members []Ask
 	// full keeps a full disk from being tried for every summary.
 	full bool
+	// namedBytes is what it has added to the names.
+	namedBytes int
 	hearsay
 }
 
 // run says whether it came to its end. A summary that is withheld holds up no other.
 func (w *walk) run(ctx context.Context, from []rules.Ref) bool {
-	w.own, w.pace = w.store.archive.reader(), newPace()
+	w.own, w.pace = w.store.archive.reader(), newPace(walkBytesPerSecond)
 	var awaited []rules.Ref
 	began := time.Now()
 	for w.want(from...); len(w.wanted)+len(awaited) > 0 && ctx.Err() == nil; {
@@ -71,7 +75,7 @@ func (w *walk) run(ctx context.Context, from []rules.Ref) bool {
 	return ctx.Err() == nil
 }
 
-func newPace() *rate.Limiter { return rate.NewLimiter(fetchBytesPerSecond, 2*maxPageKiB<<10) }
+func newPace(bytes rate.Limit) *rate.Limiter { return rate.NewLimiter(bytes, 2*maxPageKiB<<10) }
 
 // next takes the newest of the wanted summaries.
 func (w *walk) next() rules.Ref {
@@ -123,9 +127,18 @@ func (w *walk) visit(ctx context.Context, ref rules.Ref, again bool) bool {
 		if w.drawn > 0 { // It is behind a break.
 			w.store.loose.add(n)
 		}
+		w.name(given)
 		w.store.note(n)
 	}
 	return !s.First || w.lookBehind(ctx, ref)
+}
+
+// name keeps a fetched note's. The walk goes back in time and the spool drops what it was given first, so the walk may fill only half of it.
+func (w *walk) name(n rules.Note) {
+	if n.Name != "" && w.namedBytes < namesBudgetBytes/2 {
+		w.namedBytes += w.store.name(n.Name, n.Hash)
+		w.store.fetchedNames.Add(1)
+	}
 }
 
 // An outcome is what came of asking for a summary.
