@@ -33,7 +33,7 @@ This is how Raft commits a change of members in the old members' log. Since the 
 - **Counting the wait for a closing head from the handover** ends a new version's doubt after three epochs, and not fifteen.
 - **Counting the old juries' time from their version's last head** closed U12 and O2, in nodes and in `verify`. No update is void any more.
 - **The write-off as a flag** keeps members who only ask to leave from being taken for gone. The keys that it lacks count as signers, and no more. So a routine drop of one member weakens the rule by one vote.
-- **Keeping the old bar** for as long as the old version listed is needed only because nothing is void now. Without it, a very late version that shrinks the roster would make liars' claims popular.
+- **Keeping the old bar** for as long as the old version listed is needed only because nothing is void now. Without it, a very late version that shrinks the roster made liars' claims popular.
 
 ## What went, and what stays
 

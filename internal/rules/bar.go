@@ -68,7 +68,7 @@ func barAbove(liars int, r *roster.Roster) int {
 }
 
 // lingers is for how many epochs of a version a count may have claims by the members of the one before. Nobody can
-// tell afterwards whether it spread late, and the old juries may then have certified for Handover epochs.
+// tell from the rosters whether it began late, so they allow for Handover epochs. For a later one, see WentOn.
 const lingers = Handover + Hold - 1
 
 // Bars has the Bar of each epoch. It never changes. The zero value takes every entry for popular.

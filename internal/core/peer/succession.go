@@ -52,6 +52,9 @@ func (p *Peer) checkProof(m wire.Message) (work params.Work, honest bool) {
 	if !p.feed.Succession.CanUse(head.Proposal) || head.Version > p.due().version() {
 		return 0, true
 	}
+	if head.Version < p.feed.Succession.Proved() && p.term(head.Version) == nil { // Or a liar could have an old term opened again and again.
+		return 0, true
+	}
 	t := p.open(head.Version)
 	witnesses := t.rules.Witnesses(head.Epoch) // The panels would keep those of any epoch that a liar names.
 	if !t.rules.Suffice(witnesses, head.Jury, head.Votes()) {
