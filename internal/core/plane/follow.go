@@ -106,6 +106,7 @@ func (p *Plane) takeLevel(l *link, body LevelBody) {
 // followLinks deals with every link's first lane before any other.
 func (p *Plane) followLinks() {
 	for lane := range Lanes {
+		p.work = max(p.work, p.budget()/leastLaneShare)
 		for l := range p.inTurn {
 			if lane == FirstLane && l.follower != nil {
 				p.readBodies(l)

@@ -55,6 +55,8 @@ const (
 	// tickWork is what a tick may spend on streams, and rowWork what a row costs that is logged, loaded or read.
 	tickWork = params.TickWork / 2
 	rowWork  = 2 * time.Microsecond
+	// leastLaneShare gives each lane that part of a tick's work, however full the others are. A large relay's mail takes the last.
+	leastLaneShare = 4
 	// skipWork is for a row that a lane passes over.
 	skipWork = 10 * time.Nanosecond
 

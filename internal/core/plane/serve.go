@@ -160,6 +160,7 @@ func (p *Plane) serveLinks() {
 		}
 	}
 	for lane := KeptLane; lane < Lanes; lane++ {
+		p.work = max(p.work, p.budget()/leastLaneShare)
 		for l := range p.inTurn {
 			if l.server != nil {
 				p.serveLane(l, lane)
