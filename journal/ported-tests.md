@@ -322,3 +322,30 @@ See [the decision](handover.md).
 |---|---|
 | `e2e.TestOldEpochsAreDropped` | **Weaker:** it leaves out the shelves, which last 2,016 epochs by design. `node.TestAShelfLastsUntilTheHorizonAndIsThenDeleted` checks those, with clocks that are set forward |
 | `node.TestPyzorsReportIsInTheLogWhenItIsAnswered` | It looks for the report on the copied shelves too |
+
+## The liars, the simulator and the planted bugs under streams
+
+None of these changes what the default build asks. Nobody else has read them yet.
+
+| test | what changed under `-tags streams`, and why |
+|---|---|
+| `ambush.TestAttacksReachHonestPeers` | A Want that demands verifying counts as a ban, since that is what a forged row earns. So no attack but a forger's may cause one. `snub` and `replay` need earn neither: a mate is heard once for a seal, and a page counts only in its session. An eclipse's victims also get false Levels. In both planes, `preempt` must cause more retries than a calm run, which in the old one has none, and `grind` is judged by every report's home. `TestAttacksOnStreamsReachHonestPeers` adds twelve signs |
+| `ambush.TestCarriersAttacksReachHonestPeers`, `TestALuckyLiarClaimsWithLowTickets` | `muffle` binds carried rows for every spare, where it bounced probes. A lucky claim is looked for in pages |
+| the checker | A drawn claim's ticket comes from the network's id, and not the roster's seed. Before that, one seed had 96 false violations |
+| the slices | The same tests and limits. Stand-ins serve and follow streams, and give receipts and testimonies for twins and spares. A spare's receipt now counts as saved, so tallies owe more. They take no detours, and only audited reports go on from a twin to its home, so costs are a little low |
+| `sim.TestANetworkWithAWindowComesToRestAfterABurst` | The burst is twice as large. Streams kept every promise through the old one, but refused nothing, and the test needs refusals |
+| `sim.TestABurstBeyondTheHardwareIsListed` (P12) | It is marked in both planes. Its machines are too slow for its deadline in either |
+| `planted`: the 25 bugs of `oldplane.toml` | `streams.toml` has one for each, for the same test. Four are caught with other words: two as an item that is not listed, one as a report that is never saved, and one as a count of 0. At first four were not caught, since a report has more ways there; each now closes those too |
+
+The seeds that show U19 and N51 do so by chance. Under streams each has both shown its bug and passed, from one commit to the next, so they need scenes that are set by hand.
+
+What the ported suite found:
+
+| fault | found by | mended by |
+|---|---|---|
+| Forged rows of a framed item began a wait for its listing, which made honest peers stale | `TestSeedsWithFalseVotesForASlowProposer` | ending the wait when a row is found false |
+| A second damaged byte in one run went unnoticed, and members signed low counts | `TestNoCountIsBelowItsSignersReceipts` | rewriting damaged shelves at once |
+| A suspected link that called nothing verified was never shunned, and each version fetched its forgeries again | reading, and `TestTheSeedWithThreeRosterChangesInARow` | shunning it |
+| A week of small shelves came as more short messages than a tick reads from one link | `TestAWeekOfRostersRestartsAndWipes` | a page takes the credit of 16 rows |
+| On full lines every want was late, and was made of each mate in turn, so one report came about a dozen times | `TestThinLinesRecoverFromASplit`: 586 items late | patience that stretches with the tempo: none late, but only 54% of reports are saved in time, where the old plane saves 86% |
+| On full machines the first lane took all of each tick's work, and a large relay's mail waited 41 s | `TestFullMachinesRecoverFromACut`: 144 of 1,147 items late | a quarter of a tick for each lane: 31 late with that for following alone, and 26 with it for serving too. **It still fails.** One late item was traced, to a slow row of the one large relay. Newer shelves go first, which probably starves the older one |
