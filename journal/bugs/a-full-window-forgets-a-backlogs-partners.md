@@ -11,4 +11,4 @@ With the window's memory cut to 2,000 reports, among seven, 139 of 200 were lost
 
 **Test.** `TestAReportBeyondItsShareAwaitsThoseThatCameWithIt`, in `internal/core/window`, is expected to fail. The scene on whole peers takes 7 GB, so it is [a patch](../trials/full-window.patch) until a test can give a peer less room.
 
-**Not fixed here.** A member cannot keep what it has no room for. The holder must keep it, or refuse the mail, as in [the counting plane of streams](../../docs/protocol-counting.md).
+**Not fixed here.** A member cannot keep what it has no room for. The holder must keep it, or refuse the mail, as in [the counting plane of streams](../../docs/protocol-counting.md). The scene passes in that build.

@@ -14,3 +14,5 @@
 
 **How long it now takes.** In virtual time, with 10 left of 20 and epochs of 6 s, all were ready 0.45 to 1.5 s into the version in 30 runs. With twenty messages a second waiting from the outage it was 0.6 to 2.75 s in ten, and 0.45 to 2.2 s if all of the absent were dropped. The rest of the wait is the listing of that backlog.
 On real processes, with five cores of an overfull machine, it took 0.9, 0.7 and 0.5 of the one epoch that the test allows. A run on four such cores, from before this fix and with the operators' word, missed that limit: jurors gave no pulse for 5 s while they listed 1,300 entries.
+
+**In the plane of streams** the survivors deny as soon, but are ready only five epochs into the version. So the first of those tests fails under that build tag.
