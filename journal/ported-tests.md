@@ -322,6 +322,7 @@ See [the decision](handover.md).
 |---|---|
 | `e2e.TestOldEpochsAreDropped` | **Weaker:** it leaves out the shelves, which last 2,016 epochs by design. `node.TestAShelfLastsUntilTheHorizonAndIsThenDeleted` checks those, with clocks that are set forward |
 | `node.TestPyzorsReportIsInTheLogWhenItIsAnswered` | It looks for the report on the copied shelves too |
+| `rosterchange.TestRosterChangesUnderLoad` | **Not ported, and it fails under the tag.** It wants a receipt of each epoch's own roster, where a report now keeps its first. [A patch](trials/rosterchange-under-streams.patch) on `cc1ac086` allows for that. It showed that tallies which were open at a new version came back stale, which is mended. It still fails: a leaver's last reports are counted, but never get a receipt |
 
 ## The liars, the simulator and the planted bugs under streams
 

@@ -73,6 +73,15 @@ func (p *Plane) Inquire(now role.Moment, item evidence.Item, epoch uint64) (nonc
 	return q.Nonce, true
 }
 
+// endEarly ends a tally that only waits for its last answers, when the version changes. It may have no time left to ask anew.
+func (p *Plane) endEarly(q *inquiry) bool {
+	t := p.result(q, q.borneOut())
+	if t.Majority {
+		p.out.Tallies = append(p.out.Tallies, t)
+	}
+	return t.Majority
+}
+
 // askAnew opens an inquiry under the version in force.
 func (p *Plane) askAnew(q *inquiry) {
 	v := p.seat.Rules

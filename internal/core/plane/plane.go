@@ -150,7 +150,7 @@ func (p *Plane) Version() uint64 {
 // Adopt puts a version in force. A peer with no seat, whose Router is nil, only hands over what it has.
 func (p *Plane) Adopt(now role.Moment, seat role.Seat) {
 	p.now = now
-	open := p.inquiries
+	open := slices.DeleteFunc(p.inquiries, p.endEarly)
 	p.abandonRelease()
 	p.term = term{
 		seat: seat, adoptedAt: now.Mono, committee: nowhere, vouched: Never, earlier: map[uint64]*rules.Version{},
