@@ -53,7 +53,9 @@ func (p *Peer) isStrained() bool {
 		}
 	}
 	queuesLag := s.intake.Wait(len(p.neighbours())+1) > params.LateMessage
-	return s.lines.Strain > 1 || queuesLag || p.disk.Syncing(p.now.Mono) > params.LateSync || p.metronome.Late > params.LateTick
+	t := p.ownTerm()
+	matesLag := t.seated() && p.links.Load(p.now.Mono, t.seat.Router.Mates).Full
+	return s.lines.Strain > 1 || matesLag || queuesLag || p.disk.Syncing(p.now.Mono) > params.LateSync || p.metronome.Late > params.LateTick
 }
 
 // Each juror goes only by what it sees itself, and then votes for no pulse. Liars are too few to stop pulses, whatever they claim.

@@ -106,8 +106,8 @@ type term struct {
 	links map[roster.ID]*link
 	// streams has the mates and the peers on this one's path, ascending. active has all the links that are up.
 	streams, active []*link
-	silent          []int                  // the committees in which this peer's path is silent
-	wanting         map[Name]time.Duration // since when a prompt link has been asked
+	silent          []int // the committees in which this peer's path is silent
+	wanting         map[Name]wanting
 	slowBudget      flow.Bucket
 
 	levels map[roster.ID]level
@@ -154,7 +154,7 @@ func (p *Plane) Adopt(now role.Moment, seat role.Seat) {
 	p.abandonRelease()
 	p.term = term{
 		seat: seat, adoptedAt: now.Mono, committee: nowhere, vouched: Never, earlier: map[uint64]*rules.Version{},
-		wanting: map[Name]time.Duration{}, levels: map[roster.ID]level{},
+		wanting: map[Name]wanting{}, levels: map[roster.ID]level{},
 	}
 	p.beginEra()
 	p.takeSeat()

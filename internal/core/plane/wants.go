@@ -22,6 +22,13 @@ type want struct {
 	verified bool
 }
 
+// A wanting is the last time that any link was asked for a name. A slow link keeps only the
+// other slow ones from being asked. On a full line all are, and each would send the report.
+type wanting struct {
+	since time.Duration
+	slow  bool
+}
+
 type bodies struct {
 	epoch uint64
 	BodiesBody
@@ -43,16 +50,18 @@ func (p *Plane) want(l *link, lane Lane, t *table, rows []Row) {
 	var names []Name
 	for _, r := range rows {
 		last, asked := f.asked[r.Name]
-		since, wanted := p.wanting[r.Name]
-		if asked && now < last.at+2*patience || !asked && wanted && now < since+patience {
+		other, wanted := p.wanting[r.Name]
+		if asked && now < last.at+2*patience {
 			continue
 		}
 		if asked {
 			l.slowUntil = now + params.Distrust
 		}
-		if now >= l.slowUntil {
-			p.wanting[r.Name] = now
+		slow := now < l.slowUntil
+		if wanted && now < other.since+patience && (slow || !other.slow) {
+			continue
 		}
+		p.wanting[r.Name] = wanting{now, slow}
 		f.asked[r.Name] = want{r.Marks, lane, now, l.suspicion.left > 0 && (last.verified || !asked)}
 		names = append(names, r.Name)
 	}
@@ -122,7 +131,7 @@ func (p *Plane) takeWanted(l *link, t *table, r Row) {
 
 // forgetWants frees what no page or seal can still be waiting for.
 func (p *Plane) forgetWants() {
-	maps.DeleteFunc(p.wanting, func(_ Name, since time.Duration) bool { return since+p.now.Stretch(SealLife) <= p.now.Mono })
+	maps.DeleteFunc(p.wanting, func(_ Name, w wanting) bool { return w.since+p.now.Stretch(SealLife) <= p.now.Mono })
 	for _, l := range p.active {
 		f := l.follower
 		if f == nil {
