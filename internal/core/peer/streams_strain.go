@@ -7,6 +7,8 @@ package peer
 import (
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/plane/prover"
@@ -53,9 +55,17 @@ func (p *Peer) isStrained() bool {
 		}
 	}
 	queuesLag := s.intake.Wait(len(p.neighbours())+1) > params.LateMessage
-	t := p.ownTerm()
-	matesLag := t.seated() && p.links.Load(p.now.Mono, t.seat.Router.Mates).Full
-	return s.lines.Strain > 1 || matesLag || queuesLag || p.disk.Syncing(p.now.Mono) > params.LateSync || p.metronome.Late > params.LateTick
+	return s.lines.Strain > 1 || p.matesLag() || queuesLag || p.disk.Syncing(p.now.Mono) > params.LateSync || p.metronome.Late > params.LateTick
+}
+
+// matesLag says whether most links to mates are full. They carry most, and so are the first to fill.
+// Liars can be most of a committee, so more links must lately have been full than a third could explain.
+func (p *Peer) matesLag() bool {
+	t, neighbours := p.ownTerm(), p.neighbours()
+	if !t.seated() || !p.links.Load(p.now.Mono, t.seat.Router.Mates).Full {
+		return false
+	}
+	return lo.CountBy(neighbours, p.links.LatelyFull) > rules.MayLie(len(neighbours)+1)
 }
 
 // Each juror goes only by what it sees itself, and then votes for no pulse. Liars are too few to stop pulses, whatever they claim.
