@@ -16,7 +16,7 @@ With claims and a window, `siege` among 1,000 listed nothing in time. Liars' sha
 | May a claim lack its draw? | Not if the roster of its date draws | That lost a saved report, and gave a low tally that was not stale: the version had reached its holder late. It now has the grace of a lost key, and the highest ticket |
 | How long can a window be? | A new roster field; or the chosen length, always | The chosen one. Stored rosters name windows that the old formula shortened, so that list is no longer checked |
 
-Nobody has yet run a week's window among 1,500 members. Only the sizes and the rules have been tested there.
+Nobody has yet run a week's window among 1,500 members. A slow campaign of drawn claims is listed across three versions among 34.
 
 ## Debts, or a sweep
 
@@ -67,6 +67,20 @@ The first rule refused all mail while much of it was late for receipts. These ar
 | Count no receipts meanwhile | Late campaigns of the five large relays fell from 212 of 8,169 to none of 8,899 |
 | Keep a refusal back on a crowded machine, as the old plane does | We had dropped that as part of the pace. Relays' retries then took about four fifths of cores a thirtieth as fast, and 28,123 deliveries were never accepted. With it, and the next row, all were, and refusals fell from 19,000 to 905 |
 | Verify a tick's proofs together, and let a juror skip what its own peer has verified | Not measured apart from the last row. With both, a burst on shared cores went from 3,156 late items to none |
+
+## Full lines
+
+We first left the links to mates out of a peer's strain, since liars who hold a committee could set its members' tempo by them (A130). On lines of 3.8 Mbit/s, 35 of 4,192 items were then late, and 60% of reports were saved.
+
+| change, each on top of the last | late items |
+|---|--:|
+| Slow links keep each other from being asked for a report | 26 |
+| Full links to mates slow the tempo. That brought A130 back | 0 |
+| The same, only while over a third of all links have been full | 1 |
+| The last epoch's shelf is served first. That item's reports had waited 14 s behind the next epoch's | 0 |
+
+Two peers on thin lines went stale in a flood, where the seals of junk took a third of their lines. They stayed current once those seals went only to links with room, which was run together with the first row.
+Telling neighbours to spare them long messages did not help.
 
 ## A wait for a sync that never came
 

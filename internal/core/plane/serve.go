@@ -4,8 +4,11 @@ package plane
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
+
+	"github.com/samber/lo"
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/flow"
@@ -177,6 +180,22 @@ func (p *Plane) serveLinks() {
 // lastServed returns the last epoch that every honest follower takes.
 func (p *Plane) lastServed() uint64 { return p.epochAfter(clock.Skew) }
 
+// inOrder yields the shelves that are behind, newest first. But the last epoch's comes before all.
+// On a full link its final rows would otherwise wait for as long as new ones keep coming.
+func (s *server) inOrder(epoch uint64) iter.Seq[*progress] {
+	return func(yield func(*progress) bool) {
+		last, found := lo.Find(s.behind, func(at *progress) bool { return at.table.epoch+1 == epoch })
+		if found && !yield(last) {
+			return
+		}
+		for _, at := range s.behind {
+			if at != last && !yield(at) {
+				return
+			}
+		}
+	}
+}
+
 func (p *Plane) serveLane(l *link, lane Lane) {
 	s := l.server
 	if !s.due[lane] {
@@ -184,7 +203,7 @@ func (p *Plane) serveLane(l *link, lane Lane) {
 	}
 	last := p.lastServed()
 	s.due[lane] = false
-	for _, at := range s.behind {
+	for at := range s.inOrder(p.now.Epoch) {
 		if at.table.epoch >= p.oldest && at.table.epoch <= last && !p.serveShelf(l, lane, at) {
 			s.due[lane] = true
 			break

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -27,4 +28,22 @@ func TestWipesInTurnRepeatNoListing(t *testing.T) {
 	}
 	w.save(item, 4)
 	w.wantListed(item, 5, 5)
+}
+
+// Counts rest on tickets, as they do beyond 1,024 members. Each holder is gone before the next version, and the next copy.
+func TestASlowCampaignOfDrawnClaimsIsListedAcrossVersions(t *testing.T) {
+	w := newTown(t, 34, 10*time.Second, withAnHour, func(s *roster.Sizes) { s.Sample = 16 })
+	item, latest := w.item(evidence.Claim), w.Network
+	for holder := range roster.ID(3) {
+		w.save(item, holder)
+		w.kill(holder)
+		latest = latest.Next(w.epoch()+3, func(d *roster.Draft) { d.Sizes = w.Roster.Sizes })
+		w.change(latest)
+		w.run(8 * w.Genesis.Epoch)
+	}
+	if !latest.DrawsTickets() || w.certifiedAt(item, 4) > 0 {
+		t.Fatal("setting up: the last version draws no tickets, or three holders are listed")
+	}
+	w.save(item, 3)
+	w.wantListed(item, 4, 4)
 }
