@@ -16,9 +16,10 @@ func (p *Plane) detour() {
 		return
 	}
 	var silent []int
+	var blocked way
 	for _, l := range p.streams {
 		if !l.mate && !p.Links.Heard(p.now.Mono, l.id) {
-			silent = append(silent, l.committee)
+			silent, blocked = append(silent, l.committee), blocked|l.way()
 		}
 	}
 	anew := slices.ContainsFunc(silent, func(committee int) bool { return !slices.Contains(p.silent, committee) })
@@ -28,6 +29,9 @@ func (p *Plane) detour() {
 			t.detoured = 0
 		}
 		for ; len(silent) > 0 && p.recent(t.epoch) && t.detoured < len(t.rows) && p.work > 0; t.detoured++ {
+			if t.ways[t.detoured]&blocked == 0 {
+				continue
+			}
 			p.work -= 8 * skipWork
 			if marks := p.detourOf(&t.rows[t.detoured]); marks != 0 {
 				p.mark(t, t.find(t.rows[t.detoured].name), marks)

@@ -164,7 +164,7 @@ func (p *Plane) firstWant(lane Lane, pg *page) time.Duration {
 	case p.questioned():
 		return pg.came + hurriedWant
 	}
-	return pg.came + wantAfter
+	return pg.came + p.now.Slow(wantAfter)
 }
 
 // nextLook returns when to see whether other links have brought a page's rows. The longer it has waited the less often, since a liar may never serve them.

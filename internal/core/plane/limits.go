@@ -105,6 +105,8 @@ const (
 	leastRest = 15 * time.Second
 	// sealEvery is the time between a busy member's seals. Each costs every mate a signature.
 	sealEvery = 2 * time.Second
+	// longestSealGap is as long as the tempo makes that. An Ask waits for no longer than SealLife.
+	longestSealGap = 5 * time.Second
 	// maxSeals is how many of one member's may be open, and maxAsked how many reports may wait for the next.
 	maxSeals = 32
 	maxAsked = 8192

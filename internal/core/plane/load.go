@@ -115,7 +115,7 @@ func (p *Plane) readEntry(t *table, at shelf.Offset, name Name, e shelf.Entry) {
 			t.own = append(t.own, int32(len(t.rows)))
 		}
 	}
-	t.push(r)
+	t.push(r, p.wayOf(r))
 }
 
 // readNote adds what a note says: a further row of a report, or a receipt.
@@ -129,7 +129,8 @@ func (p *Plane) readNote(t *table, at shelf.Offset, note []byte) {
 		in.Fill(name[:])
 		if before := t.find(name); before != nil && before.marks.has(toAny) {
 			marks = p.recall(marks, version, before.places)&^indexed | before.marks&indexed
-			t.push(row{name: name, places: before.places, marks: marks, at: before.at})
+			r := row{name: name, places: before.places, marks: marks, at: before.at}
+			t.push(r, p.wayOf(r))
 		}
 	case receiptNote:
 		receipt, _ := rules.ReadReceipt(t.epoch, in.Rest()) // It was verified before it was logged.

@@ -114,8 +114,8 @@ func (p *Plane) dateLosses() {
 	s, e := &p.statement, p.era()
 	if !p.now.Connected {
 		p.cutAt = p.now.Mono
-		if e.Away != Never {
-			e.Away = Never
+		if e.Away == 0 {
+			e.Away = cutOff
 			p.saveStatement()
 		}
 	}
@@ -146,7 +146,7 @@ func (p *Plane) callForLevels() {
 			continue
 		}
 		_, heard := p.levels[l.id]
-		wanted := l.mate && (max(p.vouched, e.latest()) > floor || p.questioned()) || !heard && (l.onPath() && e.Own > floor || p.inheritsFrom(l.id))
+		wanted := l.mate && (max(p.vouched, e.latest()) > floor || e.Away != 0 || p.questioned()) || !heard && (l.onPath() && e.Own > floor || p.inheritsFrom(l.id))
 		last := calledAt(l.follower.call)
 		if wanted && (l.follower.call == 0 || p.now.Mono >= last+gap || last < sealed && sealed <= p.now.Mono) {
 			p.call(l)

@@ -81,6 +81,7 @@ func (p *Plane) seal() {
 		return
 	}
 	urgent := p.sealer.urgent
+	p.turns.Resize(p.now.Mono, 1/min(p.now.Slow(sealEvery), longestSealGap).Seconds(), 1)
 	if len(p.asked) < SealNames && !p.turns.Take(p.now.Mono) && !(urgent && p.extra.Take(p.now.Mono)) {
 		return
 	}

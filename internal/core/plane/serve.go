@@ -134,7 +134,10 @@ func (p *Plane) hurry() {
 // openSlot has all of a link's lanes served. It also lets the follower notice that the last pages were lost.
 func (p *Plane) openSlot(l *link) {
 	s := l.server
-	s.due = [Lanes]bool{true, true, true}
+	s.due[FirstLane], s.due[SlowLane] = true, true
+	if l.slot%int64(max(1, p.now.Tempo)) == 0 { // Nearly all of those names are of reports that the follower has.
+		s.due[KeptLane] = true
+	}
 	if s.acked < s.numberAtSlot && s.number == s.numberAtSlot {
 		p.send(l, Level, 0, LevelBody{Nonce: s.nonce, Number: s.number}.Pack(), true)
 	}
@@ -256,12 +259,13 @@ func (s *server) mayServe(lane Lane) bool { return s.sent[lane] < s.credit[lane]
 func (p *Plane) nextPage(l *link, lane Lane, at *progress) PageBody {
 	t, i := at.table, at.at[lane].Rows
 	page := PageBody{Nonce: l.server.nonce, Lane: lane}
+	wanted := l.way() | wayByLane<<lane
 	for ; i < len(t.rows) && len(page.Rows) < PageRows; i++ {
-		r := &t.rows[i]
-		p.work -= skipWork
-		if r.marks.has(Slow) != (lane == SlowLane) {
+		if t.ways[i]&wanted != wanted {
 			continue
 		}
+		r := &t.rows[i]
+		p.work -= 4 * skipWork
 		marks, first := p.owes(l, r)
 		if marks == 0 || lane != SlowLane && first != (lane == FirstLane) {
 			continue
@@ -274,6 +278,7 @@ func (p *Plane) nextPage(l *link, lane Lane, at *progress) PageBody {
 		}
 		page.Rows = append(page.Rows, served)
 	}
+	p.work -= params.Work(i-at.at[lane].Rows) * skipWork / 4
 	at.at[lane] = t.cursorAt(i)
 	page.To = at.at[lane]
 	return page

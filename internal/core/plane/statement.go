@@ -14,6 +14,9 @@ import (
 // Never is the epoch from which a peer vouches that vouches for nothing.
 const Never = math.MaxInt32
 
+// cutOff is the Away of a peer that has only been cut off. It casts no doubt on any shelf, but that peer lifts no other's.
+const cutOff = 1
+
 // A Statement says from which shelves on a peer lacks no saved report.
 type Statement struct {
 	// Lost and Rebooted are the first epochs that the peer's last loss, and its last reboot, cannot have touched.
@@ -33,7 +36,7 @@ type Era struct {
 	Past uint64
 	// Before Doubt, those two hold only if its disk is no snapshot.
 	Doubt uint64
-	// Away is the first epoch after a start or a cut, until the peer has caught up. It says as much as Doubt, but only for some epochs.
+	// Away is 0 once the peer has caught up. After a start it is the next epoch, and says as much as Doubt, but only for some epochs.
 	Away uint64
 }
 
@@ -119,9 +122,9 @@ func (c committee) sure() bool {
 	return c.whole() || 3*c.stayed > c.size
 }
 
-// unbroken says whether absences can be ignored. If all were away at once, anything may have happened to their disks.
+// unbroken says whether absences can be ignored. If all have started again, anything may have happened to their disks.
 func (c committee) unbroken() bool {
-	return c.whole() || slices.ContainsFunc(c.eras, func(e Era) bool { return e.Away == 0 && e.Doubt == 0 })
+	return c.whole() || c.stayed > 0
 }
 
 // vouches returns the earliest epoch that half of the committee state. Those meet every majority.

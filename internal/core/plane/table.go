@@ -37,6 +37,8 @@ type summary struct {
 
 type contents struct {
 	rows []row
+	// ways has a hint for each row, so that the lanes of 66 links can pass over most rows cheaply.
+	ways []way
 	// latest has the last row of each report, which has the marks of all its rows.
 	latest   map[Name]int32
 	used     map[allowance]int32
@@ -95,11 +97,11 @@ func (c *contents) find(name Name) *row {
 	return nil
 }
 
-func (c *contents) push(r row) {
+func (c *contents) push(r row, w way) {
 	const odd = 0x9e3779b97f4a7c15 // Multiplying makes the order count.
 	r.sum = c.cursorAt(len(c.rows)).Sum*odd + binary.LittleEndian.Uint64(r.name[:]) + uint64(r.marks)
 	c.latest[r.name] = int32(len(c.rows))
-	c.rows = append(c.rows, r)
+	c.rows, c.ways = append(c.rows, r), append(c.ways, w)
 }
 
 func (p *Plane) search(epoch uint64) (int, bool) {
