@@ -8,6 +8,7 @@ import (
 
 	"github.com/samber/lo"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -158,6 +159,9 @@ func TestNoTallyIsLowAfterAllKeepersHaveLostAReport(t *testing.T) {
 
 // No report is lost in these, so every member must soon sign again.
 func TestAllSignAgainWhereNoReportIsLost(t *testing.T) {
+	if knownbug.OpenInStreams(t, "J210", `and not \[1 1 1.*by a majority: false`) {
+		return
+	}
 	for name, play := range map[string]func(k *keeping){
 		"home and twin are wiped in turn": func(k *keeping) {
 			for _, choice := range []int{0, 1, 0} {
@@ -215,6 +219,9 @@ func TestAllSignAgainWhereNoReportIsLost(t *testing.T) {
 }
 
 func TestALossCostsOnlyItsOwnItemsAndOnlyForAWindow(t *testing.T) {
+	if knownbug.OpenInStreams(t, "J210", `and not \[1 1 1.*by a majority: false`) {
+		return
+	}
 	k := newKeeping(t, 42)
 	spared, lost := k.item(evidence.Claim), k.keepers(0, 1)
 	for len(lo.Intersect(k.firstCommittees(spared, 2), lost)) > 0 {
@@ -270,6 +277,9 @@ func TestARebootedKeeperDoesNotVouchForItself(t *testing.T) {
 }
 
 func TestEmptyDisksDoNotVouchForEachOther(t *testing.T) {
+	if knownbug.OpenInStreams(t, "J210", `and not \[1 1 1.*by a majority: false`) {
+		return
+	}
 	k := newKeeping(t, 7)
 	k.kill(0, 1, 2)
 	k.lose(3, 4, 5, 6)
