@@ -1,4 +1,4 @@
-# A slow start dates mail too late (U3, L130 e): open
+# A slow start dates mail too late (P12, L130 e; once part of U3): open
 
 **Found by** [a run in three sites](../three-sites.md), and then by two models that had not written the code. One tried the faults that the known issues lacked, and one overloaded small networks.
 

@@ -1,4 +1,6 @@
-# Full machines forgot reports before the rest had come (P12, L130 e, U3): narrowed
+# Full machines forgot reports before the rest had come (P12, L130 e, U3)
+
+**[Spares](../spares-with-no-window.md) have since replaced the rules below,** and all of these tests pass.
 
 **Found by** a model that tested late mail, and had not written the code.
 

@@ -1,6 +1,6 @@
 # Members that saw no sign of late mail forgot its other reports (U3)
 
-**Open: the fix below (`057a314e`, `aa89bddd`) was undone.** With it, `TestRosterChangesUnderLoad` found reports shown with the receipts of an earlier epoch and roster, and a planted bug was no longer caught as it should be. We had no time to trace either. Its first two tests are expected to fail, and the bound of 192 MiB still does not work.
+**Fixed by [spares](../spares-with-no-window.md). The earlier fix below (`057a314e`, `aa89bddd`) was undone.** With it, `TestRosterChangesUnderLoad` found reports shown with the receipts of an earlier epoch and roster, and a planted bug was no longer caught as it should be. We had no time to trace either.
 
 **Found by** a model that tested overload, and had not written the code. It left two scripts as leads, which the model that made this fix ran.
 

@@ -24,6 +24,9 @@ func (m *Member) addRenewal(h held, r evidence.Report) {
 	}
 }
 
+// RenewedIn returns, in order, the epochs in which the member has renewals.
+func (m *Member) RenewedIn() []uint64 { return m.renewedIn }
+
 // slotsDated returns an item's reports of an epoch, however late they came, in the order of holders.
 func (m *Member) slotsDated(item, epoch uint64) (all []held) {
 	reports, _ := m.indexes[epoch].count(item)

@@ -40,11 +40,14 @@ func (m *Member) StoredOf(item evidence.Item, epoch uint64) int {
 func (m *Member) withWindow(fresh []Holder, item evidence.Item, countedIn uint64, wanted func(*slot, uint64) bool) (all []Holder) {
 	kept, work := m.Window.Counting(item, countedIn)
 	m.Checked += work
+	if len(kept) == 0 {
+		return fresh
+	}
 	for _, r := range kept {
 		for ; len(fresh) > 0 && fresh[0].ID <= r.Holder; fresh = fresh[1:] {
 			all = append(all, fresh[0])
 		}
-		h := Holder{ID: r.Holder, Ticket: r.Ticket(), Source: uint8(r.Source()), Old: !m.seat.Rules.Fresh(r, countedIn), kept: (*[evidence.Bytes]byte)(r.Evidence)}
+		h := Holder{ID: r.Holder, Ticket: r.Ticket(), Source: uint8(r.Source()), Old: !m.seat.Rules.Fresh(r, countedIn), kept: new(r.Evidence)}
 		if wanted(&slot{holder: h.ID, source: h.Source}, m.seat.Rules.EpochOf(r)) {
 			all = appendHolder(all, h)
 		}

@@ -20,8 +20,6 @@ const (
 	RelayTurn = 2 * time.Second
 	// LongestDelay is for how long a crowded peer keeps a refusal back. It is well within a client's patience.
 	LongestDelay = 4 * time.Second
-	// With no window, a member keeps reports for up to LingerEpochs more while mail is late, if all that it has is within LingerBytes.
-	LingerEpochs, LingerBytes = 16, TightBytes / 4
 	// RefusalsRemembered bounds the items that a full peer knows again.
 	RefusalsRemembered = 1 << 20
 )

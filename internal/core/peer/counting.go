@@ -7,7 +7,6 @@ package peer
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"tallyfold.org/tallyfold/internal/core/arrears"
 	"tallyfold.org/tallyfold/internal/core/flow"
@@ -37,9 +36,6 @@ type counting struct {
 	debts     *prover.Debts
 	inquiries inquiry.Inquiries
 	caughtUp  caughtUp
-	// Until lingersUntil, members keep the reports from firstStored on.
-	firstStored  uint64
-	lingersUntil time.Duration
 }
 
 // counters are a term's roles in the plane. They are unset if the peer is not on its roster.
@@ -47,7 +43,8 @@ type counters struct {
 	reporter   *reporter.Reporter
 	member     *member.Member
 	prover     *prover.Prover
-	keeper     *window.Keeper // or nil
+	keeper     *window.Keeper // or else spares
+	spares     *window.Spares
 	unchecked  unchecked
 	refiled    map[wire.Period]int     // how many of its reports have been given to another version
 	copiedBack map[wire.Period]copying // its claims by the version that gets them
@@ -127,7 +124,6 @@ func (p *Peer) seatCounters(t *term) {
 // reviewCounting is called at least once a second, before anything expires.
 func (p *Peer) reviewCounting() {
 	p.window.SetReach(p.reach())
-	p.noteLateness()
 }
 
 // catchUpAnew is for a clock that has been put right.
@@ -140,10 +136,8 @@ func (p *Peer) catchUpAnew() {
 }
 
 func (p *Peer) expireCounting(oldest uint64) {
-	p.firstStored = p.linger(oldest)
 	p.window.Expire(oldest)
 	for t := range p.seatedTerms {
-		t.member.Lingers = oldest - p.firstStored
 		t.member.Expire(oldest)
 		t.prover.Expire(p.now)
 	}
@@ -151,7 +145,7 @@ func (p *Peer) expireCounting(oldest uint64) {
 
 // dropFiles drops the expired epochs' files, and the peer's own reports in them. After a long absence that waits for the arrears.
 func (p *Peer) dropFiles() {
-	first := p.firstOwed(min(p.firstStored, p.debts.FirstFile()))
+	first := p.firstOwed(min(p.calendar.oldest, p.debts.FirstFile()))
 	if first <= p.calendar.firstFile {
 		return
 	}

@@ -21,10 +21,7 @@ func (p *Peer) firstUnproved() uint64 {
 		if t.rules.Roster.FromEpoch <= p.now.Epoch {
 			first = min(first, t.prover.FirstNeeded())
 		}
-		if t.keeper == nil {
-			continue
-		}
-		if epoch, lags := t.keeper.FirstUntaken(); lags { // It may yet name items to the prover.
+		if epoch, lags := t.firstUntaken(); lags { // A keeper may yet name items to the prover.
 			first = min(first, epoch)
 		}
 	}

@@ -17,9 +17,11 @@ func (p *Peer) reach() (epochs uint64) {
 	return epochs
 }
 
-// seatKeeper gives a term its keeper, if its version has a window.
+// seatKeeper gives a term its keeper, or only spares if its version's window is one epoch.
 func (p *Peer) seatKeeper(t *term) {
 	if t.rules.Reach() == rules.Hold-1 {
+		t.spares = window.NewSpares(t.seat, p.window, t.member)
+		t.member.Window = t.spares
 		return
 	}
 	t.keeper = window.NewKeeper(t.seat, p.window, t.member, p.random, p.now)
@@ -39,9 +41,10 @@ func (p *Peer) takeWindow(t *term, in incoming) params.Work {
 
 func (p *Peer) tickKeeper(t *term) {
 	if t.keeper == nil {
-		if p.current && t == p.due() { // Nothing can have been lost while the network keeps nothing.
+		if p.current && t == p.due() { // Nothing can have been lost while the network keeps only spares.
 			p.window.MarkWhole()
 		}
+		p.perform(t, t.spares.Tick(p.now, len(p.terms) == 1))
 		return
 	}
 	t.keeper.Refresh(p.now, t.reporter, p.feed.List, func(renewal evidence.Report) bool {
@@ -52,4 +55,11 @@ func (p *Peer) tickKeeper(t *term) {
 		return true
 	})
 	p.perform(t, t.keeper.Tick(p.now, p.heard, len(p.terms) == 1))
+}
+
+func (t *term) firstUntaken() (epoch uint64, found bool) {
+	if t.keeper == nil {
+		return t.spares.FirstUntaken()
+	}
+	return t.keeper.FirstUntaken()
 }

@@ -233,17 +233,17 @@ func (s *Store) SetReach(reach uint64) {
 	s.reach = reach
 }
 
-// tend makes the epoch's note, and logs a tick's worth of what must be logged again.
-func (s *Store) tend() {
+// tend makes the epoch's note, and logs a tick's worth of what must be logged again, in so many pages at most.
+func (s *Store) tend(pages int) {
 	present := s.oldest + keptEpochs - 1 // whatever the clock says
 	if s.lostIn != blank && (s.notedIn < present || s.outdated) && s.disk.Safe(s.wholeAt) {
 		s.note(max(s.notedIn, present))
 	}
-	s.logAgain()
-	s.own.logAgain()
+	s.logAgain(pages)
+	s.own.logAgain(pages)
 }
 
-func (s *Store) logAgain() {
+func (s *Store) logAgain(pages int) {
 	if len(s.unlogged) == 0 {
 		return
 	}
@@ -255,10 +255,10 @@ func (s *Store) logAgain() {
 					records = append(records, e.record)
 				}
 			}
-			if s.disk.Behind() || !s.log(s.form, on, records) {
+			if pages == 0 || s.disk.Behind() || !s.log(s.form, on, records) {
 				return
 			}
-			s.unlogged[on] = start
+			s.unlogged[on], pages = start, pages-1
 		}
 	}
 	clear(s.unlogged)

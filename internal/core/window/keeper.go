@@ -2,8 +2,8 @@ package window
 
 import (
 	"cmp"
-	"hash/maphash"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -24,10 +24,9 @@ type Member interface {
 	StoredOf(item evidence.Item, epoch uint64) (holders int)
 }
 
-// Keeper is the role under one roster version that has a window.
+// Keeper is the role under one roster version whose window is longer than an epoch.
 type Keeper struct {
-	seat   role.Seat
-	store  *Store
+	counter
 	member Member
 	// holders counts the members, and the former keys whose reports still count.
 	holders int
@@ -60,7 +59,7 @@ type Keeper struct {
 
 // NewKeeper returns one that has not caught up.
 func NewKeeper(seat role.Seat, s *Store, m Member, random *rand.Rand, now role.Moment) *Keeper {
-	k := &Keeper{seat: seat, store: s, member: m, random: random, read: map[uint64]int{}, views: map[uint64]*view{}}
+	k := &Keeper{counter: counter{seat, s}, member: m, random: random, read: map[uint64]int{}, views: map[uint64]*view{}}
 	k.late.since = map[evidence.Item]uint64{}
 	k.CatchUpAnew(now)
 	k.levelIn = s.levelIn[seat.Rules.Roster.Version]
@@ -85,14 +84,6 @@ func NewKeeper(seat role.Seat, s *Store, m Member, random *rand.Rand, now role.M
 	return k
 }
 
-// firstCounting returns the first epoch whose reports still count in one that is kept.
-func (k *Keeper) firstCounting() uint64 { return rules.Before(k.store.oldest, k.seat.Rules.Reach()) }
-
-// firstKept is firstCounting, with the spare reports.
-func (k *Keeper) firstKept() uint64 {
-	return min(k.firstCounting(), max(k.firstDate(), k.store.forgotten))
-}
-
 // Tick does what is due. alone says that the peer serves no other version.
 func (k *Keeper) Tick(now role.Moment, heard func(roster.ID) bool, alone bool) role.Output {
 	k.heard = heard
@@ -112,7 +103,7 @@ func (k *Keeper) Tick(now role.Moment, heard func(roster.ID) bool, alone bool) r
 	if alone && k.seat.Rules.Layout.Committees() > rules.Keepers {
 		k.shed(now)
 	}
-	k.store.tend()
+	k.store.tend(math.MaxInt)
 	if first := k.firstKept(); first >= k.sweptTo+k.store.span() {
 		k.sweptTo = first
 		maps.DeleteFunc(k.views, func(epoch uint64, _ *view) bool { return epoch < first })
@@ -126,15 +117,6 @@ func (k *Keeper) Tick(now role.Moment, heard func(roster.ID) bool, alone bool) r
 // retired says that the next version's keeper does the asking now.
 func (k *Keeper) retired(now role.Moment) bool {
 	return k.caughtUp && k.hasPast(k.store.oldest) && len(k.elders.unheard) == 0 && k.succeededBy(now.Epoch+1)
-}
-
-func (k *Keeper) succeededBy(epoch uint64) bool {
-	later := k.seat.Rules.Later
-	return len(later) > 0 && later[0].FromEpoch <= epoch
-}
-
-func (k *Keeper) inForce(now role.Moment) bool {
-	return k.seat.Rules.Roster.FromEpoch <= now.Epoch && !k.succeededBy(now.Epoch)
 }
 
 // takeStored takes what the member has stored since the last tick. So the sync that a receipt waits for usually covers both copies.
@@ -214,14 +196,6 @@ func (k *Keeper) take(now role.Moment, pool int, reports []evidence.Report) (kep
 	return kept, len(records)
 }
 
-// signerOf returns what record.signer must be for a report to be true under this version, or 0 if it cannot be.
-func (k *Keeper) signerOf(r evidence.Report) uint64 {
-	if key, ok := k.seat.Rules.SignerOf(r); ok {
-		return maphash.Bytes(secret, key[:])
-	}
-	return 0
-}
-
 // noteGrowth is for an item with a new report of an epoch, which may have had no room here.
 func (k *Keeper) noteGrowth(now role.Moment, item evidence.Item, epoch uint64) {
 	records, newest := k.store.survey(item, epoch)
@@ -243,24 +217,6 @@ func (k *Keeper) noteGrowth(now role.Moment, item evidence.Item, epoch uint64) {
 func (k *Keeper) keptIn(now role.Moment, epoch uint64) bool {
 	startedIn := k.seat.Rules.Genesis.EpochAt(now.Wall.Add(-now.Mono))
 	return epoch+rules.Hold-1+rules.Window >= startedIn || epoch <= k.store.keptUntil && (k.caughtUp || k.seat.Rules.Roster.FromEpoch <= epoch)
-}
-
-// Counting returns the true reports of an item that count in an epoch, in the order of holders, and the work of finding them.
-// There is one for each holder and source. What was true under another version need not be: a key or a source may have gone.
-func (k *Keeper) Counting(item evidence.Item, epoch uint64) (reports []evidence.Report, work params.Work) {
-	isTrue := func(r *record) bool {
-		signer := k.signerOf(r.report())
-		if work += params.MessageWork; r.signer == 0 && signer != 0 {
-			if work += 3 * params.SignatureWork; k.seat.Rules.CheckEvidence(r.report()) == nil {
-				r.signer = signer
-			}
-		}
-		return signer != 0 && r.signer == signer || k.provesOverdue(r)
-	}
-	for _, r := range k.store.latest(item, rules.Before(epoch, k.seat.Rules.Reach()), epoch, isTrue) {
-		reports = append(reports, k.shown(r))
-	}
-	return reports, work
 }
 
 // A place is that of an entry in the store.

@@ -6,7 +6,7 @@ package window
 import "tallyfold.org/tallyfold/internal/rules/evidence"
 
 // provesOverdue says whether a record is such a claim, and notes its signer if so.
-func (k *Keeper) provesOverdue(r *record) bool {
+func (k *counter) provesOverdue(r *record) bool {
 	marked, may := k.seat.Rules.AsOverdue(r.report())
 	if !may {
 		return false
@@ -20,7 +20,7 @@ func (k *Keeper) provesOverdue(r *record) bool {
 }
 
 // shown returns a true record's report, as others can verify it under this version.
-func (k *Keeper) shown(r *record) evidence.Report {
+func (k *counter) shown(r *record) evidence.Report {
 	if marked, may := k.seat.Rules.AsOverdue(r.report()); may && r.signer == k.signerOf(marked) {
 		return marked
 	}

@@ -28,9 +28,7 @@ func (s *Store) spare(firstCounting uint64) []*segment {
 // Expire takes the first epoch whose count can be asked for.
 func (s *Store) Expire(oldest uint64) {
 	s.oldest = oldest
-	if s.own.forget(s.firstCounting()); s.reach < rules.Hold {
-		s.forget(s.firstCounting())
-	}
+	s.own.forget(s.firstCounting())
 	s.forget(rules.Before(s.firstCounting(), rules.MaxLate))
 	for _, g := range s.spare(rules.Before(oldest+keptEpochs, s.reach)) {
 		for _, on := range g.shelves {
@@ -71,7 +69,7 @@ func (s *Store) makeRoom(reports int, firstCounting uint64) {
 }
 
 // forgetUnprovable drops the spare reports that are too old for the version in force, or all of them if the peer's memory is tight.
-func (k *Keeper) forgetUnprovable(now role.Moment, alone bool) {
+func (k *counter) forgetUnprovable(now role.Moment, alone bool) {
 	switch s, first := k.store, k.firstDate(); {
 	case now.StoredBytes >= params.TightBytes:
 		s.forget(s.firstCounting())
@@ -82,7 +80,7 @@ func (k *Keeper) forgetUnprovable(now role.Moment, alone bool) {
 	}
 }
 
-func (k *Keeper) firstDate() uint64 { return k.seat.Rules.Roster.FirstDate(k.seat.EpochLength()) }
+func (k *counter) firstDate() uint64 { return k.seat.Rules.Roster.FirstDate(k.seat.EpochLength()) }
 
 // latecomers has the items that have gained a report which was no longer fresh, with the earliest date of those.
 type latecomers struct {

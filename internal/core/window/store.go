@@ -1,9 +1,10 @@
-// Package window keeps reports for as long as they count, where that is longer than an epoch.
+// Package window keeps reports for as long as they count, and then as spares for those that come late.
 //
 // Delivering a report is over within three epochs, whatever the window. Keeping it is this package's job, and
 // has one rule: a member takes from each partner what that one has for its committee. Its partners are its mates, and
 // those in its own seat of every other committee. That one rule levels mates, refills a lost disk, brings
 // a fallback's reports home, and hands the window over to a new roster's committees.
+// A window of one epoch is over before delivery is, so it has no partners, and only the spares: see [Spares].
 //
 // Invariant: every report that is given out to be counted is true under the version that asks.
 package window
@@ -19,6 +20,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -88,6 +90,7 @@ type record struct {
 	signer   uint64 // a secret hash of the key that it was verified with, or 0 if it has not been since the start
 	holder   roster.ID
 	evidence [evidence.Bytes]byte
+	draw     *sig.Draw // of a drawn claim
 }
 
 var secret = maphash.MakeSeed()
@@ -95,11 +98,19 @@ var secret = maphash.MakeSeed()
 func keyOf(item evidence.Item) uint64 { return maphash.String(secret, string(item)) }
 
 func (s *Store) recordOf(r evidence.Report, signer uint64) *record {
-	return &record{r.Item, s.genesis.EpochAt(r.Date()), signer, r.Holder, [evidence.Bytes]byte(r.Evidence)}
+	kept := &record{item: r.Item, epoch: s.genesis.EpochAt(r.Date()), signer: signer, holder: r.Holder, evidence: [evidence.Bytes]byte(r.Evidence)}
+	if r.Drawn() {
+		kept.draw = new(sig.Draw(r.Evidence[evidence.Bytes:]))
+	}
+	return kept
 }
 
 func (r *record) report() evidence.Report {
-	return evidence.Report{Item: r.item, Holder: r.holder, Evidence: r.evidence[:]}
+	report := evidence.Report{Item: r.item, Holder: r.holder, Evidence: r.evidence[:]}
+	if r.draw != nil {
+		report.Evidence = append(report.Evidence, r.draw[:]...)
+	}
+	return report
 }
 
 // voice is a record's holder and source. An item has one report of each voice in an epoch.

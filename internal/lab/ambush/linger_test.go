@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -12,9 +11,6 @@ import (
 
 // There is no window. As they wake, members have yet to miss a neighbour, or to find that they have arrears.
 func TestAReportThatAGeneralPauseHeldUpMeetsThoseThatWereInTime(t *testing.T) {
-	if knownbug.OpenInOldPlane(t, "U3", `for the listing`) {
-		return
-	}
 	w := newTown(t, 7, 10*time.Second)
 	item := w.item(evidence.Stamp)
 	deaf := w.Drop(scene.To(0), scene.Naming(item))
@@ -33,9 +29,6 @@ func TestAReportThatAGeneralPauseHeldUpMeetsThoseThatWereInTime(t *testing.T) {
 
 // The holder is heard all along, and the machines are calm, as when it works off a long backlog.
 func TestAVeryLateReportOfWhichMembersSawNoSignMeetsThoseThatWereInTime(t *testing.T) {
-	if knownbug.OpenInOldPlane(t, "U3", `for the listing`) {
-		return
-	}
 	w := newTown(t, 7, 10*time.Second)
 	item := w.item(evidence.Stamp)
 	lost, deaf := w.loseReportsOf(0), w.Drop(scene.To(0), scene.Naming(item))

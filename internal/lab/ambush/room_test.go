@@ -10,7 +10,6 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -130,11 +129,7 @@ func TestFullMachinesKeepReportsForThoseThatComeVeryLate(t *testing.T) {
 // The same on calm machines, whose members only miss a neighbour.
 func TestAReportThatIsEightEpochsLateMeetsThoseThatWereInTime(t *testing.T) { cutLastHolderOff(t, 8) }
 
-func TestAReportThatIsThirtyEpochsLateMeetsThoseThatWereInTime(t *testing.T) {
-	if !knownbug.OpenInOldPlane(t, "U3", `for the listing`) {
-		cutLastHolderOff(t, 30)
-	}
-}
+func TestAReportThatIsThirtyEpochsLateMeetsThoseThatWereInTime(t *testing.T) { cutLastHolderOff(t, 30) }
 
 func cutLastHolderOff(t *testing.T, epochs time.Duration) {
 	w := newTown(t, 7, 10*time.Second)
