@@ -27,6 +27,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [refusing-any-relay](refusing-any-relay.md) | how a full node refuses mail, in whatever order its relay sends it |
 | [late-proofs](late-proofs.md) | a committee proves what is unlisted, however late |
 | [event-time](event-time.md) | in the streams build, a report is true for ever, and a prover needs no debts |
+| [spares-with-no-window](spares-with-no-window.md) | how late reports meet where the window is one epoch; why not by a whole keeper |
 | [the-lease](the-lease.md) | why a new listing waits, and for how long |
 | [the-long-lease](the-long-lease.md) | why a listing waits 16 s among over 65 members, and the cheaper ways that we found or rejected |
 | [notes-have-whole-items](notes-have-whole-items.md) | why past listings are fetched with their fingerprints, and what that costs |
@@ -209,7 +210,6 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | Y120 | [A wiped newcomer hides the loss of a home and its twin](bugs/a-wiped-newcomer-hides-a-loss.md) |
 | Y110 | [A list that has just caught up lacks an entry](bugs/a-caught-up-list-lacks-a-recounted-entry.md) |
 | J111 | [Claims under a member's earlier key list nothing](bugs/claims-under-an-earlier-key-list-nothing.md) |
-| U3 | [Members that saw no sign of late mail forgot its other reports](bugs/members-saw-no-sign-of-late-reports.md) |
 | L62, U39 | [The test of roster changes asked for a recount before it was due](bugs/a-test-asked-for-a-recount-too-soon.md) |
 | U38, U39 | [The outside checks did not know the lease](bugs/the-outside-checks-did-not-know-the-lease.md) |
 | P66 | [Empty disks vouched for each other's clearings](bugs/empty-disks-vouched-for-each-others-clearings.md) |
@@ -218,14 +218,13 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | Y62, J44 | [Founders that never start kept others catching up](bugs/absent-founders-keep-others-catching-up.md) |
 | Y63, Y65 | [A new majority waits for the old one](bugs/a-new-majority-waits-for-the-old-one.md) |
 | Y64 | [A node that caught up skipped the lease](bugs/a-node-that-caught-up-skipped-the-lease.md) |
-| P12, L130 e, U3 | [Full machines forgot reports before the rest had come](bugs/full-machines-forgot-reports-before-the-rest-came.md) |
 | U13 | [A member can learn who had a message that it can guess](bugs/a-member-can-learn-who-had-a-message.md) |
 | U7 | [Liars gave a node heads that left a listing out](bugs/liars-gave-heads-that-left-a-listing-out.md) |
 | U12 | [Old keys keep some power](bugs/old-keys-keep-some-power.md) |
 | J44 | [Slow reboots leave tallies stale while a member is away](bugs/slow-reboots-leave-tallies-stale.md) |
 | Y21 | [A long cut outlasted the jurors' memory](bugs/a-long-cut-outlasted-the-jurors-memory.md) |
 | U34 | [A long fetch of past listings answers no unlisted mail](bugs/a-long-fetch-answers-no-unlisted-mail.md) |
-| U3, L130 e | [A slow start dates mail too late](bugs/a-slow-start-dates-mail-too-late.md) |
+| P12, L130 e | [A slow start dates mail too late](bugs/a-slow-start-dates-mail-too-late.md) |
 | Y20, Y21 | [Mail from a very long cut was tallied, but listed nothing](bugs/mail-from-a-very-long-cut-listed-nothing.md) |
 | U19, U45 | [One sound witness too few leaves peers stale](bugs/one-sound-witness-too-few.md) |
 | Y81 | [A wiped member got only part of a full window back](bugs/a-full-window-did-not-fit-twice.md) |
@@ -299,6 +298,9 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 
 | | Fixed |
 |---|---|
+| U3 | [Members that saw no sign of late mail forgot its other reports](bugs/members-saw-no-sign-of-late-reports.md) |
+| U3 | [Full machines forgot reports before the rest had come](bugs/full-machines-forgot-reports-before-the-rest-came.md) |
+| L130 c | [Full machines confirmed more than they could count](bugs/full-machines-confirmed-more-than-they-could-count.md) |
 | C6, E13, F50, F51 | [The milter dropped mail that got no answer](bugs/the-milter-dropped-mail-that-got-no-answer.md) |
 | F88 | [A wrong token lost the milter's mail](bugs/a-wrong-token-emptied-the-milters-folder.md) |
 | F87 | [A kept message's copy was dated late](bugs/a-kept-copy-was-dated-late.md) |

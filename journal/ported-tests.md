@@ -350,3 +350,11 @@ What the ported suite found:
 | A week of small shelves came as more short messages than a tick reads from one link | `TestAWeekOfRostersRestartsAndWipes` | a page takes the credit of 16 rows |
 | On full lines every want was late, and was made of each mate in turn, so one report came about a dozen times | `TestThinLinesRecoverFromASplit`: 586 items late | patience that stretches with the tempo: none late, but only 54% of reports are saved in time, where the old plane saves 86% |
 | On full machines the first lane took all of each tick's work, and a large relay's mail waited 41 s | `TestFullMachinesRecoverFromACut`: 144 of 1,147 items late | a quarter of a tick for each lane: 31 late with that for following alone, and 26 with it for serving too. **It still fails.** One late item was traced, to a slow row of the one large relay. Serving recent slow shelves oldest first was a wrong guess: 34 were late |
+
+| On full machines the first lane took all of each tick's work, and a large relay's mail waited 41 s | `TestFullMachinesRecoverFromACut`: 144 of 1,147 items late | a quarter of a tick for each lane: 31 late with that for following alone, and 26 with it for serving too. **It still fails.** One late item was traced, to a slow row of the one large relay. Newer shelves go first, which probably starves the older one |
+
+## Made strict again
+
+| test | what it demands | read by another |
+|---|---|---|
+| `sim.TestAFullMachineStaysCurrent` | At most a twentieth of all answers are stale, as at 32c8f12. It keeps the later demands, and also wants 150 campaigns listed. [The node is mended](bugs/full-machines-confirmed-more-than-they-could-count.md) | not yet |

@@ -65,10 +65,18 @@ func (p *Peer) weighBacklog() {
 // holdsUp says whether more mail would make the peer's items later still. Counts give way to new mail, so they hold up all of it that is not light.
 func (p *Peer) holdsUp(light bool) bool {
 	t, limit := p.ownTerm(), params.RefuseBehind(p.cfg.Genesis.Epoch)
-	if !p.now.Crowded { // Full lines get over a short cut by themselves.
+	switch {
+	case !t.seated():
+		return false
+	case !p.now.Crowded: // Full lines get over a short cut by themselves.
 		limit += p.now.Slow(params.Heartbeat)
-	} else if p.refusals.passingRate*params.PressedFor.Seconds() >= 1 && !p.endsBurst() { // Light mail must be in time meanwhile.
+	case p.isOverfull(t): // Most of the deadline is needed for what has been taken.
+		limit /= 3
+	case p.refusals.passingRate*params.PressedFor.Seconds() >= 1 && !p.endsBurst(): // Light mail must be in time meanwhile.
 		limit = limit * 9 / 20
 	}
-	return t.seated() && (t.prover.Outruns(p.now) || !light && t.prover.Swamped(p.now, limit))
+	return t.prover.Outruns(p.now) || !light && t.prover.Swamped(p.now, limit)
 }
+
+// isOverfull says whether the machines cannot carry even the planned mail.
+func (p *Peer) isOverfull(t *term) bool { return p.now.Crowded && t.seat.HoldsMailBack(p.now, 1) }

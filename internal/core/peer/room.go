@@ -58,6 +58,9 @@ func (p *Peer) cannotWait(reports int) bool {
 	if p.cfg.Genesis.EpochAt(started(p.now.Time)) > 1 && p.now.Mono < rules.Hold*epoch {
 		return reports <= params.MailBurst
 	}
+	if p.isOverfull(t) && p.holdsUp(false) {
+		return false
+	}
 	return p.now.Crowded && !p.fromOutage && p.now.Mono < p.refusals.since+rules.Hold*epoch && float64(reports) <= p.capacity()*(epoch/2).Seconds()
 }
 

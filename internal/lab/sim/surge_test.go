@@ -55,7 +55,8 @@ func TestAQuarterOfTheCoresGoOnListingWhileLiarsMisstateThePace(t *testing.T) {
 	)
 }
 
-// One machine has far too few cores for its peers. The mail should wait, and the peers stay current for as long as its counts are in time.
+// One machine has far too few cores for its peers. The mail should wait, and the peers stay current.
+// They must not get there by answering while counts are overdue, or by refusing nearly all.
 func TestAFullMachineStaysCurrent(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes minutes")
@@ -65,8 +66,13 @@ func TestAFullMachineStaysCurrent(t *testing.T) {
 	hs := newHardship(t, "siege", workload.Options{Nodes: nodes, Epoch: 15 * time.Second, Epochs: 3})
 	hs.header.PerMachine, hs.header.Limits = nodes, trace.Limits{Cores: 8, Speed: 0.18}
 	hs.header.Overload = &trace.Overload{From: 0.1, To: hs.header.Length().Seconds()}
-	h, _ := hs.recordCalm(t)
+	h, summary := hs.recordCalm(t)
+	t.Logf("%.3f of the answers were stale; %.0f deliveries a second were accepted, of %.0f", summary.StaleShare, summary.AcceptedPerS, summary.OfferedPerS)
+	if summary.StaleShare > 0.05 {
+		t.Error("over a twentieth of the answers were stale")
+	}
 	hs.needStaleJustWhileBehind(t, h)
+	needCases(t, "listed campaigns", summary.Overload.Listed, 150)
 }
 
 // The slow cores of the quarter's surge get five times the mail that they carry.
