@@ -65,6 +65,7 @@ The first rule refused all mail while much of it was late for receipts. These ar
 | Take one report for every two that are saved | A light relay is not refused as an outage ends |
 | Refuse while the peer's own items outrun the juries | Receipts come far faster than listings, so nothing else slows a relay whose mail is all campaigns |
 | Count no receipts meanwhile | Late campaigns of the five large relays fell from 212 of 8,169 to none of 8,899 |
+| End an item's turn when it is listed | Listed items had used up the share of those behind them. After the changes below for full lines, 134 of 8,797 were late again, and then none of 8,415. So that test has little margin |
 | Keep a refusal back on a crowded machine, as the old plane does | We had dropped that as part of the pace. Relays' retries then took about four fifths of cores a thirtieth as fast, and 28,123 deliveries were never accepted. With it, and the next row, all were, and refusals fell from 19,000 to 905 |
 | Verify a tick's proofs together, and let a juror skip what its own peer has verified | Not measured apart from the last row. With both, a burst on shared cores went from 3,156 late items to none |
 

@@ -62,8 +62,8 @@ type Prover struct {
 	lateness flow.Bucket
 	flood    flood
 
-	widths   []role.Width // by jury
-	tickedAt time.Duration
+	widths []role.Width // by jury
+	now    role.Moment  // of the last tick
 }
 
 // A watch is an item that may have enough holders for a proof.
@@ -135,10 +135,14 @@ func (p *Prover) TakeUpdate(u rules.VerifiedUpdate) {
 			continue
 		}
 		p.own.noteListed(w)
-		p.noteHarm(p.tickedAt, w)
+		p.noteHarm(p.now.Mono, w)
 		w.firstSentAt = 0
+		if w.turn != nil { // It would use up its queue's share for nothing, and others wait behind it.
+			w.turn = nil
+			p.reviewBy(p.now, w, p.now.Mono+params.Heartbeat)
+		}
 		if w.sent.Count == 1 && w.reviewAt != 0 {
-			at := max(w.recountAt, p.tickedAt+min(params.Lag, p.firstRecount()))
+			at := max(w.recountAt, p.now.Mono+min(params.Lag, p.firstRecount()))
 			p.reviews.Add(role.Until(at), review{w, w.reviewAt})
 		}
 	}
@@ -224,8 +228,8 @@ func (p *Prover) Resend(now role.Moment) {
 
 // Tick returns the proofs that are due. juries gives those of an epoch, or nil if this version's have retired.
 func (p *Prover) Tick(now role.Moment, juries func(epoch uint64) []*rules.Jury) (out []wire.Message) {
-	p.fadeOwn(now.Mono - p.tickedAt)
-	p.tickedAt = now.Mono
+	p.fadeOwn(now.Mono - p.now.Mono)
+	p.now = now
 	p.endWaits(now)
 	p.flood.tick(now)
 	if !now.Connected {
