@@ -316,6 +316,18 @@ See [the decision](handover.md).
 | `peer.TestOnlyAJuryOfTheRightTimeIsBelieved`, `rules.TestAVersionCertifiesUntilTheHandoverEnds` | The old juries' last epoch is two after the change, and not eleven. The second is `TestJuriesSitUntilTheyHaveFinishedTheirVersionsWork` |
 | `rules.TestAClosingHeadAwaitsLeaversUntilTheirEntriesHaveExpired` | A closing head now always takes its quorum, and needs no successor to be judged. `TestOnlyAHandoverHeadDoesWithoutThoseWhoAreWrittenOff` has the rule that replaces this one |
 
+## For event time
+
+These are unchanged, and now run only in the default build. The streams build has [other rules](event-time.md), and the tests on the right.
+
+| default build | streams |
+|---|---|
+| `rules.TestANewVersionTakesReportsThatCountInItsFirstEpoch`, `TestAVersionInheritsOnlyWhatIsStillTrue` | `TestAReportStaysTrueUnderLaterVersions`, `TestALongerWindowBringsNothingBack` |
+| `TestAClaimIsUnderTheKeyThatItsHolderHadAtItsDate`, `TestAnOverdueReportIsNotFiledAndLingersNoLongerThanABackdatedOne`, `TestWhatCountsOverAWindow` | `TestWhatIsTrueAndWhatProves`. It is less strict in two ways: a lost key has its grace with no window too, and its claims prove for 13 epochs from its leaving, and not from their dates |
+| `TestAVersionTakesAClaimUnderALaterKeyButNoSecondDraw` | `TestASecondKeyGivesNoSecondTicket` |
+| `TestAVersionTakesItsSuccessorsNewcomersClaims`, `TestAVersionThatDrawsTakesTheNewcomersClaimsOfAnyLaterOne`, `TestARenewalMakesAProofFreshAndCountsNothing` | None. Nothing is copied back or renewed |
+| `roster.TestAWindowMustFit`, `TestANetworkThatOutgrowsItsWindowHasAShorterOne` | `TestAWindowFitsAnyNumberOfMembers` |
+
 ## For shelves
 
 | test | what changed under `-tags streams`, and why |
