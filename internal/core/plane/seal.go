@@ -9,6 +9,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -31,6 +32,7 @@ type asked struct {
 	evidence.Report
 	name Name
 	came wire.Message
+	from roster.ID
 	at   time.Duration
 	slow bool
 	turn int // among its holder's slow ones
@@ -56,18 +58,25 @@ func (p *Plane) newRation(times float64) flow.Bucket {
 	return flow.NewBucket(rate, 2*rate*sealEvery.Seconds())
 }
 
-func (p *Plane) takeAsk(m wire.Message) (work params.Work, honest bool) {
+// takeAsk verifies one report of a long Ask at once, so that a forger is found before its reports spoil a verification of many.
+func (p *Plane) takeAsk(from roster.ID, m wire.Message) (work params.Work, honest bool) {
 	ask, err := ReadAsk(slices.Clone(m.Body))
 	if err != nil || m.Detoured || !slices.Contains(p.seat.Router.Serves, m.Path) || m.Epoch > p.lastServed() {
 		return 0, err == nil
 	}
 	m.Body = nil
 	v := p.seat.Rules
+	if len(ask.Reports) >= params.AlwaysSpotted {
+		spotted := ask.Reports[p.Random.IntN(len(ask.Reports))]
+		if truths, work := p.Truths([]evidence.Report{spotted}); !truths[0] && p.mayBeTrue(spotted) {
+			return work, false
+		}
+	}
 	for _, r := range ask.Reports {
 		// Only its holder may ask, or a liar could have the receipt sent down its own path.
 		ours := placesUnder(v, r.Item).of(p.committee) != 0 && v.RelayOf(r.Holder) == m.Origin
 		if ours && v.EpochOf(r) == m.Epoch && p.mayBeTrue(r) && len(p.asked) < maxAsked {
-			p.asked = append(p.asked, asked{Report: r, name: NameOf(r), came: m, at: p.now.Mono})
+			p.asked = append(p.asked, asked{Report: r, name: NameOf(r), came: m, from: from, at: p.now.Mono})
 			p.sealer.urgent = p.sealer.urgent || ask.Urgent
 		}
 	}
@@ -150,8 +159,11 @@ func (p *Plane) keepAsked(all []asked) (kept []asked) {
 		reports[i] = a.Report
 	}
 	for i, isTrue := range p.verify(reports...) {
-		if isTrue && p.share(p.table(all[i].came.Epoch), all[i]) {
-			kept = append(kept, all[i])
+		switch a := all[i]; {
+		case !isTrue: // The liar is its origin, or on its path.
+			p.out.Liars = append(p.out.Liars, role.Offence{Kind: Ask, Link: a.from, Carried: true, Origin: a.came.Origin, Path: uint16(a.came.Path)})
+		case p.share(p.table(a.came.Epoch), a):
+			kept = append(kept, a)
 		}
 	}
 	return kept

@@ -27,7 +27,7 @@ func (p *Plane) Take(now role.Moment, from roster.ID, m wire.Message) (work para
 	}
 	switch m.Kind {
 	case Ask:
-		return p.takeAsk(m)
+		return p.takeAsk(from, m)
 	case wire.Receipt:
 		return p.takeReceipt(m)
 	case wire.Question:
