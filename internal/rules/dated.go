@@ -28,10 +28,11 @@ func (v *Version) Counts(dated, epoch uint64) bool {
 
 // NewClaim returns a holder's evidence of an item. Its date may be from before the holder had that key, and the claim then says so.
 func (v *Version) NewClaim(key *sig.PrivateKey, item evidence.Item, holder roster.ID, at time.Time) []byte {
-	keys := v.keysOf(holder).from(v.Genesis.EpochAt(at))
+	dated := v.Genesis.EpochAt(at)
+	keys := v.keysOf(holder).from(dated)
 	ahead := slices.IndexFunc(keys, func(k tenure) bool { return k.key == key.Public() })
 	claim := evidence.Report{Item: item, Holder: holder}
-	if v.DrawsTickets() {
+	if v.DrawsTickets() || drawsTickets(v.rosterOf(dated)) {
 		claim.Evidence = evidence.NewDrawnClaim(v.Network, key, v.Network.ID[:], item.Fingerprint(), holder, at)
 	} else {
 		claim.Evidence = evidence.NewClaim(v.Network, key, item.Fingerprint(), holder, at)
