@@ -182,9 +182,9 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | the finders' scripts for H11 and H16 | no low count after lost disks | They ended undecided unless a tally was current. It may now stay stale for 90 s. H11's must then be right once the fifth is back; in H16, another item's must be | read: yes for wrong answers, and the controls still need a current tally. H16's now passes though the report is in no tally, which is open |
 | those for B5, B6, B8, O2, O15 and O16 | as in their bugs' files | Their set-ups follow today's rules | read: yes, and B5's is stricter. O16's has the operator's word, as `loseHalf` has |
 | that for U9 | a third cannot make an item popular after an upgrade | It first waits for a version | read: **weaker.** The original still fails, in the epochs before that version |
-| `service.TestAThirdMakeNothingPopularJustAfterTheUpgrade` (U9), `service.TestANetworkThatNeverNamedItsTrustGetsTheSafeOne` | the same, from the upgrade on | Both needed the authorities' own vote, which is gone. The first is now in `node`, unmarked: in each epoch the node refuses to start, or the bar is over a third. The second became `TestANetworkThatNeverNamedItsTrustCanNameAny`. In `e2e/upgrade`, 958722a's nodes take the new upgrade step | not yet read |
-| the case "trust in an unknown party" of `change.TestMotionsOnParameters` | such a vote makes no version | A ballot spells it as trust in anyone, which now names the trust. It asks `CheckMotion` instead | not yet read |
-| `loseHalf` again, and the lookups of `growth.TestNetworkOutlivesItsFounders` | as at 32c8f12 | No operator acts, and every deadline is that of 32c8f12. The roster must have 12 members, with all ten survivors, where it had only those: to drop more is R16. A due item must again be known one epoch after its mail, as `popular` or certified, and be `popular` a lease later. `TestAnExodusOfHalfEndsWithNoOperator` has lost its four epochs more | not yet read |
+| `service.TestAThirdMakeNothingPopularJustAfterTheUpgrade` (U9), `service.TestANetworkThatNeverNamedItsTrustGetsTheSafeOne` | the same, from the upgrade on | Both needed the authorities' own vote, which is gone. The first is now in `node`, unmarked: in each epoch the node refuses to start, or the bar is over a third. The second became `TestANetworkThatNeverNamedItsTrustCanNameAny`. In `e2e/upgrade`, 958722a's nodes take the new upgrade step | read: yes, but a node that refuses to start is what passes it |
+| the case "trust in an unknown party" of `change.TestMotionsOnParameters` | such a vote makes no version | A ballot spells it as trust in anyone, which now names the trust. It asks `CheckMotion` instead | read: yes |
+| `loseHalf` again, and the lookups of `growth.TestNetworkOutlivesItsFounders` | as at 32c8f12 | No operator acts, and every deadline is that of 32c8f12. The roster must have 12 members, with all ten survivors, where it had only those: to drop more is R16. A due item must again be known one epoch after its mail, as `popular` or certified, and be `popular` a lease later. `TestAnExodusOfHalfEndsWithNoOperator` has lost its four epochs more | read: stricter than at 546f15f5 |
 
 ## The mail tests have the trust of `init`
 
@@ -222,7 +222,7 @@ These marked tests lay inside packages that go with the old plane. Each is now i
 ### Scenes that run under both planes
 
 All scenes but the 31 in the next section run under both planes. Their workloads, seeds and limits are as they were, but where this table says otherwise.
-Nobody has yet given this section a second reading.
+[The second reading](#a-second-reading-of-all-since-546f15f5) is below.
 
 | group | under `streams` |
 |---|---|
@@ -338,7 +338,7 @@ These are unchanged, and now run only in the default build. The streams build ha
 
 ## The liars, the simulator and the planted bugs under streams
 
-None of these changes what the default build asks. Nobody else has read them yet.
+Only the signs of `preempt`, `grind` and `smuggle` change in the default build too.
 
 | test | what changed under `-tags streams`, and why |
 |---|---|
@@ -370,3 +370,65 @@ What the ported suite found:
 | test | what it demands | read by another |
 |---|---|---|
 | `sim.TestAFullMachineStaysCurrent` | At most a twentieth of all answers are stale, as at 32c8f12. It keeps the later demands, and also wants 150 campaigns listed. [The node is mended](bugs/full-machines-confirmed-more-than-they-could-count.md) | not yet |
+
+## A second reading of all since 546f15f5
+
+A model that had written none of the changes read them. A program compared each top-level declaration of the tests and the lab, so that moved code did not show as new.
+
+| | read |
+|---|--:|
+| tests that changed in the default build, up to 2a779bd4 | 135 |
+| tests that were removed, renamed or moved to another package | 13 |
+| their helpers, and the lab's and the checker's code, that changed | 165 |
+| tests of one name with a body for each plane | 8 |
+| planted bugs, of which three moved with their code and none went | 60 |
+
+It also read the later commits' changes to tests, the ports in `ambush`, the transcripts, the promises, and every row and mark of a bug that changed.
+It did not read the new unit tests of `plane`, `shelf`, `wal` and the importer, or the `streams` forms of the liars and the slices' stand-ins.
+
+### Where the strict form fails in the default build
+
+| | what was found |
+|---|---|
+| **D37 comes three epochs sooner than T27 did** | Six scenes were given a write-off, since the authorities mark every drop as one. `TestASplitOverAVersionProlongsNoListingThatTheOldSideDenies` drops two members too, and was not. It passed at 546f15f5, and **fails with a write-off.** In its scene the five behind the cut deny a new listing from the version's first epoch, where they did from its fourth. The cause is that `sufficeAfter` counts the dropped as signers at once; the old rule waited three epochs. The mark of the neighbouring test had said "epoch 6", and was loosened to any epoch. It now names its epoch again, and the row says "first" |
+| **U12 and O2 were called fixed, and their tests as written still fail** | The restaged tests pass only with a roster that requires protocol 8, and an upgraded network has none until it votes. The old bodies are back as marked tests, with rows in the limits |
+| **`TestAFloodThatIsAimedAtACommitteeHoldsItsItemsUpOnlyBriefly`: 30 s became 38 after a failure** | It takes 22.3 s at 546f15f5 and 30.3 s now, so its slack is the same, and all of the rise is the long lease. But a client does wait 8 s longer for `popular`, and **the old limit fails.** Every slice also watches for the long lease now, and not the short one |
+| The set-up of `TestAWipedPeerThatLiarsVouchForDeniesNoListedItem` | It fails with its old wait, for the same reason |
+| `TestTheSmallerSideOfASplit…`, "two join in the cut" | It wants `stale` where it wanted a listing. The reason given holds, but the old form read certificates, so no client ever had that listing in time |
+| The scenes that gained a write-off | The five that were run without it fail, all by being stale. That is the new rule, and the services do set the flag |
+
+Of 222 scenes in the files that remove members, no other failed when every removal was made a write-off, but for two that are about the flag. Two more did not end within the minute that each was given.
+
+### What was weaker, and is restored
+
+| | now |
+|---|---|
+| `TestAttacksReachHonestPeers` compared the calm run's retries with themselves, where it had wanted none | It wants none again, in the old plane |
+| No test showed that a peer adds the head that mends O2: `verify`'s test makes its own | `TestAVersionThatBeginsVeryLateKeepsAllListings` wants it from every peer |
+| Under `streams`, `TestANewcomerGivesNoTallyThroughTooFewOldMembers` ended by wanting any count | It wants 1 |
+| J210's mark covered three cases that pass, and would have hidden a low count in any of six | Each failing case has its own mark, which no low count meets |
+
+### Promises that narrowed, or bugs that grew
+
+- Y63 left lookups of old listings working, and ended after fifteen epochs. Now all are stale until a write-off.
+- The memory of past listings may take 800 MiB, and not 512.
+- U7, P66 and B2 are narrowed and not gone. U207, U208, P166 and a new test of B2 have what is left.
+- U3's row is gone, but its loss across a roster version or under heavy mail is not. Y40's row covers that, and no test shows it without a window. Under heavy mail [a lone early report is kept for less time](spares-with-no-window.md#what-it-costs) than before.
+- T40 is among the limits that no design can prevent, and yet passes under `streams`.
+- Mail is scored by a certificate, while another node may still deny its item. That is new, and the promises say so.
+
+### Under streams
+
+The sections above admit most of what is easier. These are what a client would lose if that build became the default today, and what they do not admit.
+
+- J210's three tests and M210's pass in the old plane, or their originals do, and are marked under `streams`. M210's looks at the heap only at the end, and not all along.
+- A holder with liars on all its paths to the home, and no way to the twin, is no longer tested and has no remedy.
+- A report is not saved under a version that has yet to begin, so that scene no longer wipes its holders.
+- `TestLiarsRequestsKeepNoHonestOneFromItsReceipt` has 6,144 reports, where its original had 196,608 names.
+- `TestReportsThatTakeADetourForNothingAreNotShared` no longer counts the copies.
+- `TestOverfullMachinesRecoverFromACut` has no mark under `streams`, and its porter saw it fail there. CI runs neither `sim` nor `e2e` under the tag.
+
+### What held
+
+No test that passed in the default build was marked there, and no seed changed but through the write-off's flag. The new tests of Y110, F7 and X7, and Y64's old one, fail on the commit before their fix.
+The milter's two refusing cases had a server that it had not met at 546f15f5 too. With one that it has met, both commits accept those messages. Every other change is as strict, or stricter.

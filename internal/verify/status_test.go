@@ -8,6 +8,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/answer"
@@ -103,6 +104,26 @@ func TestAVeryLateVersionVoidsNoCertificateOfAJuryThatIsFewOfTheMembers(t *testi
 			t.Errorf("with %s: %v", name, err)
 		}
 	}
+}
+
+// An earlier release's certificate has no head. It is the very kind of file that the next test wants refused.
+func TestAVeryLateVersionVoidsNoCertificateOfAnEarlierProtocol(t *testing.T) {
+	if knownbug.Open(t, "O2", `cannot sign for epoch 15`) {
+		return
+	}
+	w, _ := versions()
+	if err := verifyOverdue(w); err != nil {
+		t.Error(err)
+	}
+}
+
+// Version 2 reached every member in time, but does not require protocol 8.
+func TestAReseedUnderAnEarlierProtocolEndsTheOldJuriesAtOnce(t *testing.T) {
+	if knownbug.Open(t, "U12", `jurors of epoch 15 signed that`) {
+		return
+	}
+	first, _ := versions()
+	expect(t, "a forgery", certificate(first, secondFrom+5, 8), "cannot sign for epoch")
 }
 
 func beginByHandover(w *rulestest.Network) func(*roster.Draft) {

@@ -11,7 +11,7 @@
 **Certificates.** A version can still be over twelve epochs late, if the authorities fail in mid-vote, or carry an operator's vote in a cut. Saved reports [stay](a-late-version-voided-saved-reports.md), but certificates of that time did not verify. To take them all would let old juries sign for ever, and a reseed would protect nothing.
 `verify` now takes one whose voters are over a third of the version that governs its epoch, with the same keys. One of those is honest, whatever the seed (`TestAVeryLateVersionVoidsNoCertificate`, `TestAThirdOfTheMembersCannotSignAsARetiredJury`).
 
-**What remains.** From 360 members on, a jury's majority is fewer than that (`TestAVeryLateVersionVoidsNoCertificateOfAJuryThatIsFewOfTheMembers`, expected to fail). Such a certificate is the very file that a bought jury would make (U12). A new field, with a head that names its update, would tell them apart while a majority of the witnesses are over a third of the members. Nodes do not apply the new rule, since the bar allows for leavers' claims for only twelve epochs. The member that had the version [was still stranded](a-very-late-version-stranded-the-member-that-had-it.md).
+**What remains.** From 360 members on, a jury's majority is fewer than that (`TestAVeryLateVersionVoidsNoCertificateOfAnEarlierProtocol`, expected to fail). Such a certificate is the very file that a bought jury would make (U12). Since [protocol 8](../handover.md) a certificate has a head, which tells them apart while a majority of the witnesses are over a third of the members. Nodes do not apply the new rule, since the bar allows for leavers' claims for only twelve epochs. The member that had the version [was still stranded](a-very-late-version-stranded-the-member-that-had-it.md).
 
 **Tests.** `TestAnAuthorityThatIsCutOffDoesNotReseed` (internal/authority/service), `TestAnAuthorityThatIsCutOffFindsNobodyAbsent` (internal/authority/registry).
 

@@ -1,4 +1,4 @@
-# Old keys keep some power (U12): open
+# Old keys keep some power (U12): narrowed
 
 **Found by** a model that read the journal and the security notes for what the known issues lack.
 
@@ -10,4 +10,6 @@
 
 **The second** needs a newcomer who knows only the network's id. `join` asks the present authorities, and the argument that `status` prints for `follow` names a recent roster. That leaves `install` from a folder, and `follow` with that name cut off. With only genesis, both histories are equally true.
 
-**Expected to fail:** `TestAReseedEndsTheOldJuriesAtOnce` (internal/verify).
+**Since [the handover](../handover.md),** the first is left only in `verify`, where the next roster does not require protocol 8.
+
+**Expected to fail:** `TestAReseedUnderAnEarlierProtocolEndsTheOldJuriesAtOnce` (internal/verify).

@@ -10,6 +10,7 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -178,4 +179,13 @@ func TestAVersionThatBeginsVeryLateKeepsAllListings(t *testing.T) {
 	w.parted = nil
 	w.relink()
 	w.awaitUndenied(item, w.Genesis.Epoch, slices.Concat(five, rest))
+
+	// Where a jury is few of the members, verify takes so late a certificate only with a head of its version and time.
+	for _, id := range slices.Concat(five, rest) {
+		c, _ := w.peers[id].Certificate(item)
+		file := answer.Certificate(client.Standing{}, w.Version.Network.ID, rules.Bars{}, c)
+		if h := c.Head; file.InForce == nil || h.Version != 1 || h.Jury >= rules.ClosingHead || h.Epoch+rules.Window < c.Update.Epoch {
+			t.Errorf("peer %d gives a certificate of epoch %d with the head %+v", id, c.Update.Epoch, file.InForce)
+		}
+	}
 }

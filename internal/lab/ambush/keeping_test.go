@@ -3,6 +3,7 @@ package ambush
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -157,11 +158,11 @@ func TestNoTallyIsLowAfterAllKeepersHaveLostAReport(t *testing.T) {
 	}
 }
 
+// onlyStale is how wantAllToSign fails if members are missing, but none has signed too low a count.
+const onlyStale = `sign \[[1 ]*\], and not \[1 1 1.*by a majority: false`
+
 // No report is lost in these, so every member must soon sign again.
 func TestAllSignAgainWhereNoReportIsLost(t *testing.T) {
-	if knownbug.OpenInStreams(t, "J210", `and not \[1 1 1.*by a majority: false`) {
-		return
-	}
 	for name, play := range map[string]func(k *keeping){
 		"home and twin are wiped in turn": func(k *keeping) {
 			for _, choice := range []int{0, 1, 0} {
@@ -210,6 +211,9 @@ func TestAllSignAgainWhereNoReportIsLost(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if strings.Contains(name, "wiped") && knownbug.OpenInStreams(t, "J210", onlyStale) {
+				return
+			}
 			k := newKeeping(t, 42)
 			play(k)
 			k.wantNoneLow(2, 1)
@@ -219,7 +223,7 @@ func TestAllSignAgainWhereNoReportIsLost(t *testing.T) {
 }
 
 func TestALossCostsOnlyItsOwnItemsAndOnlyForAWindow(t *testing.T) {
-	if knownbug.OpenInStreams(t, "J210", `and not \[1 1 1.*by a majority: false`) {
+	if knownbug.OpenInStreams(t, "J210", onlyStale) {
 		return
 	}
 	k := newKeeping(t, 42)
@@ -277,7 +281,7 @@ func TestARebootedKeeperDoesNotVouchForItself(t *testing.T) {
 }
 
 func TestEmptyDisksDoNotVouchForEachOther(t *testing.T) {
-	if knownbug.OpenInStreams(t, "J210", `and not \[1 1 1.*by a majority: false`) {
+	if knownbug.OpenInStreams(t, "J210", onlyStale) {
 		return
 	}
 	k := newKeeping(t, 7)

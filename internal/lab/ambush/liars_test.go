@@ -148,6 +148,9 @@ func (s *stage) proves(test func(rules.Proof) bool) func(wire.Message) bool {
 func TestAttacksReachHonestPeers(t *testing.T) {
 	t.Parallel()
 	calm := play(t, trace.Line{})
+	if retries := calm.hearing(scene.Retries); oldPlane && retries > 0 { // Streams ask for every receipt so.
+		t.Errorf("with no attack, liars heard %d retries", retries)
+	}
 	more := func(times int, purposes scene.Purpose) func(*stage) bool {
 		return func(s *stage) bool { return s.saying(nil, purposes) > times*calm.saying(nil, purposes) }
 	}

@@ -380,9 +380,8 @@ func TestANewcomerGivesNoTallyThroughTooFewOldMembers(t *testing.T) {
 		}
 	}
 	w.runInto(10, 5*time.Second)
-	if w.save(item, founder); !w.tally(newcomers[0], item, 10).Majority {
-		t.Error("it gives no count once the old version has closed")
-	}
+	w.save(item, founder)
+	w.needTally(newcomers[0], item, 1)
 }
 
 // A report is saved in the last epoch of a version. Then the next version's home loses its disks, but for one member that stays down.
