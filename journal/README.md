@@ -26,6 +26,8 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [one-queue-for-confirmed-mail](one-queue-for-confirmed-mail.md) | a holder keeps mail until it is saved, and refuses what has no room |
 | [refusing-any-relay](refusing-any-relay.md) | how a full node refuses mail, in whatever order its relay sends it |
 | [late-proofs](late-proofs.md) | a committee proves what is unlisted, however late |
+| [streams](streams.md) | the counting plane that is to replace the present one: one store, cursors on links, and what it costs so far |
+| [vouching](vouching.md) | when a tally of that plane may say that it lacks nothing |
 | [event-time](event-time.md) | in the streams build, a report is true for ever, and a prover needs no debts |
 | [spares-with-no-window](spares-with-no-window.md) | how late reports meet where the window is one epoch; why not by a whole keeper |
 | [the-lease](the-lease.md) | why a new listing waits, and for how long |

@@ -2,6 +2,9 @@
 
 package peer
 
+// The build tag streams selects this plane. It loses no mail that is late, and gives no low tally after wipes. It is off because a node
+// then costs a quarter more, and some fault tests fail. Turn it on to work on those: see journal/streams.md.
+//
 // This file is what the rest of the peer knows of the counting plane: its state, and what it does at each turn of events.
 
 import (
