@@ -11,3 +11,27 @@ By reading: a member's statement falls only to what half of its own committee st
 The cause was not traced. The tables of recent shelves are in memory, and are the likely one.
 
 **Not shown:** a week's window among 1,500 whole peers. A scene with two versions and three minutes of virtual time had not ended after 15 minutes of a core, and was not kept.
+
+## Simulations that fail under the tag
+
+Of the 114 tests of `internal/lab/sim` at `d89f7dc3`, 97 pass under `-tags streams`, 12 fail, and 5 have no verdict. None of the 12 is marked for this.
+Those that print the checker's totals show no false listing and no lost report. Causes are given only where they were traced.
+
+| test | how it fails |
+|---|---|
+| `TestFullMachinesRecoverFromACut` | 460 of 1,151 items are late. It was 26 at `742f90e6`, so a later change made it worse. [The ports' record](../ported-tests.md#the-liars-the-simulator-and-the-planted-bugs-under-streams) has what was tried |
+| `TestOverfullMachinesRecoverFromACut` | 956 are late. This is L130, which is marked only in the old plane |
+| `TestBusyMachinesGetThroughTwoRosterChanges` | 54 of 1,160 items are late, and one count |
+| `TestPromiseOneReturnsAfterTenTimesTheCapacity` | all twelve peers are still stale when items fall due after the relief |
+| `TestAFloodOfClaimsLeavesSlowPeersCurrent` | on thin lines, some listings do not last for an unbroken epoch |
+| `TestMailThatCameEarlyInALongCutCountsWithALaterCopy` | among 130, 976 of 2,080 listings are in time. It passes at `70cfddbf`, and fails from `c7c5657a` on. Until it passes, the planted bug "a report that comes late is passed over" shows nothing |
+| `TestFullLinesGoOnListingWhileLiarsMisstateThePace` | in one case, a listing took 11.0 s an epoch after the relief |
+| `TestABurstOfCampaignsIsPushedBack` | one sampled report of 59 is saved too late |
+| `TestAJuryIsNarrowAgainSoonAfterACut` | one ballot is still wide 8 s after the heal. It passes at `65ff7c7f` |
+| `TestOverloadedMachinesGoOnListing` | no queue drops anything, and the test needs one that does. It passed earlier |
+| `TestTheSeedWithOneSoundWitnessTooFew`, `TestTheSeedWithTwoSurroundedPeers` | these seeds no longer show U19 and N51, which are not mended |
+
+Five were ended while 26 ran at once, and the machine was short of memory: `TestWhatBrokeTheBaselineKeepsEveryPromise`, `TestAFullMachineStaysCurrent`, `TestARosterChangeMakesNoBurstOfWork`, `TestTheSeedWithAFloodOnThinLines` and `TestEveryKindOfJunkReachesTheNetwork`.
+The last three had 7 to 9 GB each. Their memory in the old plane was not measured, so this may be M210.
+
+The planted bugs of `streams.toml` were each seen caught once, on the commits up to `70cfddbf`, and not all together since. `TestCheckerCatchesPlantedBugs`, on real processes, has not been run under the tag.
