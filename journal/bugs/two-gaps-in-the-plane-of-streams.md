@@ -34,4 +34,4 @@ Those that print the checker's totals show no false listing and no lost report. 
 Five were ended while 26 ran at once, and the machine was short of memory: `TestWhatBrokeTheBaselineKeepsEveryPromise`, `TestAFullMachineStaysCurrent`, `TestARosterChangeMakesNoBurstOfWork`, `TestTheSeedWithAFloodOnThinLines` and `TestEveryKindOfJunkReachesTheNetwork`.
 The last three had 7 to 9 GB each. Their memory in the old plane was not measured, so this may be M210.
 
-The planted bugs of `streams.toml` were each seen caught once, on the commits up to `70cfddbf`, and not all together since. `TestCheckerCatchesPlantedBugs`, on real processes, has not been run under the tag.
+The planted bugs of `streams.toml` were each seen caught once, on the commits up to `70cfddbf`, and not all together since. On real processes, `TestCheckerCatchesPlantedBugs` catches nine of its ten under the tag, and so fails. "A restart forgets the log" leaves the shelves alone. It should also take `s.loadIndex` out of `shelf.Open`, which has not been tried.
