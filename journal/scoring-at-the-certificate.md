@@ -43,3 +43,16 @@ A lookup stays `stale`, and gains `"remembered": {"age_s": 0, "certified": true}
 
 The first figure is the trial's, with no mail server. The second is `TestNineTenthsOfABurstAreScored`, through Postfix, and 76 of its copies were scored before the lease ended. The first three copies can never be.
 A planted bug, by which unlisted items are called certified, is caught by the checker within two seconds of its trace.
+
+### Among 200 real nodes
+
+**The target, a p99 under 1.5 s with the settings of `init`, was missed in all three runs.** They played `siege` with a third lying and epochs of 30 s, on 32 cores. [The manual](../docs/performance.md#time-to-score) has the commands and the costs.
+The stamps ran at `bad67df3` and the claims at `d89f7dc3`, which has the same code. These are all the runs that were made.
+
+| trace | time to score, p99 (s) | time to flag, p99 (s) | core-seconds that the host withheld |
+|---|--:|--:|--:|
+| the lab's stamps | 1.08, 1.44, 1.16 | 17.6, 17.6, 17.7 | 235, 2, 300 |
+| claims, the default trust, a window of an hour, and 33 fakes a second from each liar | **2.10, 2.03, 4.28** | 18.7, 19.1, 20.7 | 19, 19, 890 |
+
+Scoring at the certificate gains about 16 s at the median, which is the long lease. No run reported a violation. The last met our limit of 200 s after it had printed its summary, so the lab's own exit status is unknown.
+A busy host may explain that run, but not the other two misses, in which the machine was under half busy. Their medians, 0.74 and 0.73 s, are close to those of stamps, so the miss is in the tail. We have not looked for its cause.
