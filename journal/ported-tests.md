@@ -397,7 +397,7 @@ It did not read the new unit tests of `plane`, `shelf`, `wal` and the importer, 
 | `TestTheSmallerSideOfASplit…`, "two join in the cut" | It wants `stale` where it wanted a listing. The reason given holds, but the old form read certificates, so no client ever had that listing in time |
 | The scenes that gained a write-off | The five that were run without it fail, all by being stale. That is the new rule, and the services do set the flag |
 
-Of 222 scenes in the files that remove members, no other failed when every removal was made a write-off, but for two that are about the flag. Two more did not end within the minute that each was given.
+Of the 200 or so scenes in the files that remove members, no other failed when every removal was made a write-off, but for two that are about the flag. Two more did not end within the minute that each was given.
 
 ### What was weaker, and is restored
 
@@ -426,7 +426,7 @@ The sections above admit most of what is easier. These are what a client would l
 - A report is not saved under a version that has yet to begin, so that scene no longer wipes its holders.
 - `TestLiarsRequestsKeepNoHonestOneFromItsReceipt` has 6,144 reports, where its original had 196,608 names.
 - `TestReportsThatTakeADetourForNothingAreNotShared` no longer counts the copies.
-- `TestOverfullMachinesRecoverFromACut` has no mark under `streams`, and its porter saw it fail there. CI runs neither `sim` nor `e2e` under the tag.
+- `TestOverfullMachinesRecoverFromACut` has no mark under `streams`, and was last seen to fail there. CI runs neither `sim` nor `e2e` under the tag.
 
 ### What held
 
