@@ -280,7 +280,7 @@ At five and twenty times, only 4% to 15% of the campaigns were confirmed by all 
 ### Package `peer`'s own tests
 
 Their floods and forgeries are Asks under `streams`; as they were, the new plane would have refused them unread. The transcripts `fingerprint`, `full-queue` and `forgery` have a copy for each plane.
-Two are **easier** there, by design: forgeries in an Ask earn no ban, and in `TestACarrierPassesOnOnlyWhatIsTrueAndOnItsPath` a carrier passes them on. Nothing false is listed.
+One is **easier** there, by design: in `TestACarrierPassesOnOnlyWhatIsTrueAndOnItsPath` a carrier passes forgeries on. Nothing false is listed.
 `TestCopiesKeepNoBatchBack` goes with the old plane, since no message has a holder send copies any more.
 
 ### The keepers' scenes
