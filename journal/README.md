@@ -107,7 +107,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [roster-change](roster-change.md) | what a roster change and a restart cost, filing mail ahead of a version, and handing over only the rest |
 | [handover](handover.md) | why a roster version begins by a handover head, and not by the clock |
 | [judging-absences](judging-absences.md) | a rule for who has the past, and why it was undone |
-| [promise-check-of-protocol-7](promise-check-of-protocol-7.md), [promise-check-of-protocol-6](promise-check-of-protocol-6.md), [promise-check-to-958722a](promise-check-to-958722a.md) | every run of the checks from outside, and what each found |
+| [promise-check-of-protocol-8](promise-check-of-protocol-8.md), [promise-check-of-protocol-7](promise-check-of-protocol-7.md), [promise-check-of-protocol-6](promise-check-of-protocol-6.md), [promise-check-to-958722a](promise-check-to-958722a.md) | every run of the checks from outside, and what each found |
 | [two-unexplained-failures](two-unexplained-failures.md) | a small jury that liars held, and a scene whose cores were full |
 | [what-checks-each-promise](what-checks-each-promise.md) | the promises beside their tests |
 | [ported-tests](ported-tests.md) | each fault test that was renamed, restaged or removed |
@@ -207,6 +207,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | Y90 | [Members that had lost their disks listed items again](bugs/lost-disks-listed-items-again.md) |
 | U11 | [A forged header passed by `sendmail` or a second port](bugs/a-forged-header-passed-by-other-ports.md) |
 | N27, U29 | [Floods held items up in a large network](bugs/floods-held-items-up-in-a-large-network.md) |
+| K210 to K212 | [Four gaps around the handover](bugs/four-gaps-around-the-handover.md) |
 | J210, M210 | [The plane of streams mends no wiped committee, and floods grow its heap](bugs/two-gaps-in-the-plane-of-streams.md) |
 | H210, W210, S201, Q210 | [Four gaps that the counting plane must close](bugs/four-gaps-in-the-counting-plane.md) |
 | Y120 | [A wiped newcomer hides the loss of a home and its twin](bugs/a-wiped-newcomer-hides-a-loss.md) |

@@ -17,6 +17,9 @@ func (b Book) Stores() bool {
 	return !b.diskIsBehind(b.Standing.judgedAt.Mono - params.OweAfter + params.NameAfter)
 }
 
+// Keeps says whether the peer would still have a roster version after a restart.
+func (b Book) Keeps(version uint64) bool { return b.owner.Kept == nil || version <= b.owner.Kept() }
+
 // CaughtUp says whether the peer has been level with its neighbours since its start. Until then it may lack what it once had.
 func (b Book) CaughtUp() bool { return b.caughtUpIn != 0 }
 

@@ -147,6 +147,8 @@ func (w *Witness) mayJudge(head rules.Proposal) bool {
 	switch {
 	case !w.sits(head.Epoch):
 		return false
+	case head.Jury >= rules.ClosingHead && !book.Keeps(v.Roster.Version+1): // A restart would forget the promise to sign no more heads.
+		return false
 	case head.Jury == rules.HandoverHead:
 		return len(v.Later) > 0
 	case head.Jury == rules.ClosingHead && !w.closed:

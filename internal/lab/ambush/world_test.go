@@ -80,6 +80,7 @@ type node struct {
 
 	down, paused bool
 	diskHangs    bool
+	diskIsFull   bool               // its log has room set aside, but it can keep no new roster
 	syncing      bool               // a sync has begun, and hangs
 	dials        map[roster.ID]bool // has every peer that it lets in
 	up           map[roster.ID]bool
@@ -126,6 +127,9 @@ func (w *world) launch(p *node) {
 		Rosters: p.rosters, Begun: p.begun, Past: p.past, Keys: []*sig.PrivateKey{p.key}, Log: p.log, ShelfBytes: w.shelfBytes,
 		Restored: p.restored, Rebooted: p.rebooted, Wiped: p.markShowsWipe, TrustDisk: w.trustDisks, Intact: !p.restored && !p.booted,
 		FirstStart: p.starts == 1 && !p.booted, Truncated: p.lostRing, Seed: [32]byte{byte(p.id), p.starts, p.backup},
+	}
+	if p.diskIsFull {
+		cfg.Kept = func() uint64 { return p.rosters[len(p.rosters)-1].Version }
 	}
 	if !p.rebooted && !p.booted {
 		cfg.Boot = clock.Boot{ID: "first", Uptime: time.Hour + w.elapsed}
@@ -218,6 +222,9 @@ func (w *world) tickNode(p *node) (fx peer.Effects) {
 		p.tickTook = p.timer(tick)
 	} else {
 		tick()
+	}
+	if p.diskIsFull {
+		fx.Rosters, fx.Begun = nil, nil
 	}
 	p.unread, p.rosters, p.tallies = nil, append(p.rosters, fx.Rosters...), append(p.tallies, fx.Tallies...)
 	if fx.Begun != nil {

@@ -1,0 +1,64 @@
+package ambush
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/network/roster"
+)
+
+// growBehindACut cuts the majority of seven off. The rest get a version that admits seven, which is due when it returns, and cannot begin.
+func (w *world) growBehindACut() (old, rest []roster.ID) {
+	old, rest = span(0, 4), span(4, 14)
+	w.parted = func(a, b roster.ID) bool { return slices.Contains(old, a) != slices.Contains(old, b) }
+	w.relink()
+	next, keys := admitting(w.Network, w.epoch()+roster.Notice, 7)
+	w.giveVersion(next, 6)
+	for _, key := range keys {
+		w.add(key, w.Roster, next.Roster)
+	}
+	w.runIntoEpoch(next.Roster.FromEpoch + 1)
+	return old, rest
+}
+
+func TestATallyLacksNoReportThatIsSavedUnderAVersionWhichHasNotBegun(t *testing.T) {
+	if knownbug.OpenInOldPlane(t, "K212", `the old side's tally has the holders \[\]`) {
+		return
+	}
+	w := newTown(t, 7, 20*time.Second)
+	old, rest := w.growBehindACut()
+	item, holder := w.claimAt(0), rest[0]
+	w.deliver(item, holder)
+	w.run(10 * time.Second)
+	saved := w.saved(item, holder)
+	got := w.tally(old[0], item, w.epoch())
+	if !got.Majority || w.stale(old[0]) {
+		t.Fatal("setting up: the old side gives no tally")
+	}
+	if saved && !slices.Contains(townHolders(got), holder) {
+		t.Fatalf("peer %d has saved a report, and the old side's tally has the holders %v", holder, townHolders(got))
+	}
+	w.parted = nil
+	w.relink()
+	w.await("the receipt", w.Genesis.Epoch, func() bool { return w.saved(item, holder) })
+}
+
+// Four claims are popular among seven, and only reported among fourteen.
+func TestALateVersionLeavesPopularWhatTheOldOneListedSo(t *testing.T) {
+	if knownbug.Open(t, "K211", `after the heal they say map\[.*reported`) {
+		return
+	}
+	w := distrustful(t, 7)
+	old, _ := w.growBehindACut()
+	item := w.claimAt(0)
+	w.deliver(item, old...)
+	w.await("the listing", w.Genesis.Epoch, func() bool { return w.flagged(item, old...) })
+	w.parted = nil
+	w.relink()
+	if w.within(w.Genesis.Epoch, func() bool { return w.someSay(client.Reported, item, old) }) {
+		t.Errorf("after the heal they say %v", w.verdicts(item, old...))
+	}
+}
