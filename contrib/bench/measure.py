@@ -122,8 +122,9 @@ def describe_kinds(before: dict[int, Reading], after: dict[int, Reading]) -> str
 def describe_summary(s: dict[str, Any]) -> str:
     broken = {promise: n for promise, n in s["violations"].items() if n}
     cost = s.get("loaded", s)
+    scored = "score {p50} {p99} {max} s; ".format(**s["score_s"]) if "score_s" in s else ""
     return (
-        f"flag {s['flag_s']['p50']} {s['flag_s']['p99']} {s['flag_s']['max']} s; saved {s['saved_s']['p50']} {s['saved_s']['p99']} s, share {s['saved_share']}; "
+        f"flag {s['flag_s']['p50']} {s['flag_s']['p99']} {s['flag_s']['max']} s; {scored}saved {s['saved_s']['p50']} {s['saved_s']['p99']} s, share {s['saved_share']}; "
         f"violations {broken or 'none'} ({s['checked']['listed']} listed, {s['checked']['saved']} saved checked); stale {s['stale_share']}; "
         f"{'loaded' if 'loaded' in s else 'whole run'} {cost['cpu_percent']['mean']}% {cost['rx_kb_s']['mean']} kB/s; {s['rss_mib']['mean']} MiB"
     )
@@ -161,7 +162,7 @@ def play(options: argparse.Namespace, folder: Path) -> int:
     before: dict[int, Reading] = {}
     after: dict[int, Reading] = {}
     said = []
-    command = [tallylab, "run", trace, "--dir", folder / "nodes", "--out", folder / "out"]
+    command = [tallylab, "run", trace, "--dir", folder / "nodes", "--out", folder / "out", *["--timed"] * options.timed]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as lab:
         assert lab.stdout
         if os.geteuid() == 0:
@@ -183,6 +184,8 @@ def play(options: argparse.Namespace, folder: Path) -> int:
     if len(before) > 1 and len(after) > 1:
         print(describe_roles(before, after))
         print(f"as the epoch began: {describe_strain(before)}; as it ended: {describe_strain(after)}")
+    if options.timed:
+        print(subprocess.run([tallylab, "time", folder / "out" / "history"], stdout=subprocess.PIPE, text=True).stdout)
     if options.kinds and after:
         print(describe_kinds(before, after))
     if after and options.profile:
@@ -198,6 +201,7 @@ def main() -> int:
     parser.add_argument("--bin", type=Path, default=OWN_BIN, help="the folder with another commit's programs, which then play this one's trace")
     parser.add_argument("--no-audit", action="store_true", help="stop before the audit; promise 3 is then unchecked, and the exit code judges nothing")
     parser.add_argument("--kinds", action="store_true", help="show the bytes that honest peers receive, by kind of message")
+    parser.add_argument("--timed", action="store_true", help="show where the time went, as `tallylab time` does")
     parser.add_argument("--verbose", action="store_true", help="show all that the lab prints")
     parser.add_argument("--profile", action="append", default=[], metavar="ROLE:VIEW[:ROWS]", help=f"a role of {ROLES}, and a view of {tuple(stacks.VIEWS)}")
     parser.add_argument("trace", nargs="+")

@@ -14,7 +14,7 @@ func Main() int {
 		simCommand(),
 		soakCommand(),
 		scaleCommand(),
-		checkCommand(),
+		checkCommand(), timeCommand(),
 		compareCommand(),
 		scoreCommand(),
 		liarCommand(), liarsCommand(),

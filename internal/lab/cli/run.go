@@ -17,7 +17,7 @@ import (
 func runCommand() *cobra.Command {
 	var o cluster.Options
 	var out string
-	var resume bool
+	var resume, timed bool
 	cmd := &cobra.Command{
 		Use:   "run TRACE",
 		Short: "Play a trace on real processes, and check the promises",
@@ -30,7 +30,7 @@ checks nothing: give all the machines' histories to ` + "`tallylab check`.",
 		Example: "  tallylab trace churn --nodes 48 | tallylab run - --out churn",
 		Args:    oneTrace,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return withTrace(cmd, args[0], func(lines *trace.Reader) error { return runLive(cmd, lines, o, out, resume) })
+			return withTrace(cmd, args[0], func(lines *trace.Reader) error { return runLive(cmd, lines, o, out, resume, timed) })
 		},
 	}
 	flags := cmd.Flags()
@@ -40,6 +40,7 @@ checks nothing: give all the machines' histories to ` + "`tallylab check`.",
 	flags.IntVar(&o.HostIndex, "host-index", 0, "this machine's place among --hosts, from 0")
 	flags.TimeVar(&o.Start, "start", time.Time{}, []string{time.RFC3339}, "when epoch 1 begins, in RFC 3339; the same on every machine (default: as soon as all machines are there)")
 	flags.BoolVar(&resume, "resume", false, "take up this machine's share again after a crash; give the same trace and flags")
+	flags.BoolVar(&timed, "timed", false, "also record where the time goes, for 'tallylab time'")
 	return cmd
 }
 
@@ -54,7 +55,7 @@ func earlierHistory(o cluster.Options, out, name string) (_ *history.History, ne
 	return h, fmt.Sprintf("%s.%d", name, len(resumed)+1), err
 }
 
-func runLive(cmd *cobra.Command, lines *trace.Reader, o cluster.Options, out string, resume bool) (err error) {
+func runLive(cmd *cobra.Command, lines *trace.Reader, o cluster.Options, out string, resume, timed bool) (err error) {
 	if err := lines.Header.Serves(trace.Share{Machine: o.HostIndex, Of: len(o.Hosts)}); err != nil {
 		return err
 	}
@@ -78,7 +79,7 @@ func runLive(cmd *cobra.Command, lines *trace.Reader, o cluster.Options, out str
 	announce := progress(cmd)
 	announce(fmt.Sprintf("starting a network of %d nodes", o.Header.Nodes))
 	undo := live.HoldBack(o.Header.Nodes / max(1, len(o.Hosts)))
-	h, err := live.Run(cmd.Context(), live.Options{Cluster: o, Next: lines.Next, History: file, Earlier: earlier, Progress: announce})
+	h, err := live.Run(cmd.Context(), live.Options{Cluster: o, Next: lines.Next, History: file, Earlier: earlier, Timed: timed, Progress: announce})
 	undo()
 	if shared && h != nil {
 		fmt.Fprintf(cmd.OutOrStdout(), "%s is this machine's history; give every machine's to `tallylab check`\n", file.Name())

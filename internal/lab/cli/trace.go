@@ -53,6 +53,8 @@ func traceCommand() *cobra.Command {
 	flags.Float64Var(&o.Rare, "rare", 0, rareHelp)
 	flags.Float64Var(&o.Rate, "rate", workload.DefaultRate, "deliveries a second to the average peer")
 	flags.Float64Var(&o.Junk, "junk", 0, "in the junk workloads, items a second to each liar (default 33; 14 in junk-paced)")
+	flags.Float64Var(&o.Fakes, "fakes", 0, "made-up items a second from each liar that floods (default: 10,000 an epoch)")
+	flags.StringVar(&o.Trust, "trust", "", "'default' for the trust of 'tallyfold init' (default: any claims, or one source, make an item popular)")
 	flags.Float64Var(&liars, "liars", 0, "share of peers that lie, up to 0.5 (default: a third, but none in steady)")
 	flags.StringToIntVar(&o.Sizes, "size", nil, sizeHelp)
 	flags.StringVar(&o.Scheme, "scheme", "", schemeHelp)

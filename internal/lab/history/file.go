@@ -107,6 +107,7 @@ func (h *History) since(old *History) *History {
 		Audits:   h.Audits[len(old.Audits):],
 	}
 	part.Certified = h.Certified[len(old.Certified):]
+	part.Timings = h.Timings[len(old.Timings):]
 	if old.Header.Nodes == 0 {
 		part.Header = h.Header
 	}

@@ -34,6 +34,9 @@ type History struct {
 	// Certified has the answers of /v1/certified that gave any item. Their entries have no count.
 	Certified []List
 
+	// Timings has what the honest peers' stopwatches recorded, if the run was timed. No promise is judged by those.
+	Timings []Timing
+
 	Losses []Loss
 }
 
@@ -61,6 +64,7 @@ func concat(parts []*History) *History {
 	h.Reports = gather(parts, func(p *History) *[]Report { return &p.Reports })
 	h.Tallies = gather(parts, func(p *History) *[]Tally { return &p.Tallies })
 	h.Audits = gather(parts, func(p *History) *[]Audit { return &p.Audits })
+	h.Timings = gather(parts, func(p *History) *[]Timing { return &p.Timings })
 	return h
 }
 
@@ -248,6 +252,9 @@ func (h *History) eachPeer(visit func(int)) {
 	}
 	for _, u := range h.Usages {
 		visit(u.Peer)
+	}
+	for _, t := range h.Timings {
+		visit(t.Peer)
 	}
 	for _, a := range h.Audits {
 		visit(a.Report.Peer)

@@ -146,6 +146,9 @@ func (r *Recorder) Usage(v Usage) { add(r, &r.kept.Usages, v) }
 // Effort records how busy a machine has been so far.
 func (r *Recorder) Effort(v Effort) { add(r, &r.kept.Efforts, v) }
 
+// Timing records a peer's stopwatch.
+func (r *Recorder) Timing(v Timing) { add(r, &r.kept.Timings, v) }
+
 // Report records the state of a report.
 func (r *Recorder) Report(v Report) { add(r, &r.kept.Reports, v) }
 

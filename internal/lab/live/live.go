@@ -24,6 +24,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/stopwatch"
 )
 
 const (
@@ -44,6 +45,8 @@ type Options struct {
 	History io.Writer
 	// Earlier, if set, is this machine's history of a run that died. That run is resumed.
 	Earlier *history.History
+	// Timed adds the nodes' stopwatches to the record. See stopwatch.Env for why it is off.
+	Timed bool
 	// Progress, if set, is told of each stage of the run.
 	Progress func(stage string)
 }
@@ -63,6 +66,9 @@ func Run(ctx context.Context, o Options) (_ *history.History, err error) {
 		o.Cluster.Resume, o.Cluster.Start, o.Next = true, o.Earlier.Header.Start, readAhead(o)
 	}
 	o.Cluster.Vacancies, o.Cluster.HostLiars = trace.MaxNewcomers, true
+	if o.Timed {
+		o.Cluster.Env = append(o.Cluster.Env, stopwatch.Env+"=1")
+	}
 	began := time.Now()
 	c, zero, err := start(ctx, o, place)
 	if c != nil {
@@ -109,6 +115,9 @@ func Run(ctx context.Context, o Options) (_ *history.History, err error) {
 	}
 	stop()
 	net.tasks.Wait()
+	if o.Timed {
+		err = errors.Join(err, net.readStopwatches(rec, o.Cluster.HostIndex))
+	}
 	return rec.History(), errors.Join(err, c.Deaths(), flushErr, rec.Flush(o.History))
 }
 

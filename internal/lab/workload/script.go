@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -23,6 +24,7 @@ type script struct {
 	due    *agenda
 	buried float64   // The share of the steady load's campaigns that the liars bury.
 	junk   *junkMail // Optional.
+	fakes  int       // An epoch, from each liar. If set, it replaces the size of every flood.
 	// fragile is for sizes too small to bear 38% of the peers out of play. Random faults take a few peers, or half.
 	fragile bool
 	// lastVersion is the epoch, from 0, in which the last roster version that is planned begins.
@@ -71,7 +73,7 @@ func (s *script) crew(i, n int) []int {
 // flood has half of the liars make up items of their own, and half the same ones.
 func (s *script) flood(t float64, count int) {
 	for i := range min(2, len(s.Liars)) {
-		s.attack(trace.Line{T: t, Attack: trace.Flood, Count: count, Shared: i == 0, By: s.crew(i, 2)})
+		s.attack(trace.Line{T: t, Attack: trace.Flood, Count: cmp.Or(s.fakes, count), Shared: i == 0, By: s.crew(i, 2)})
 	}
 }
 

@@ -40,6 +40,8 @@ type Options struct {
 	Popular, Rare float64  // Shares of the honest peers.
 	Rate          float64  // Deliveries a second to the average peer.
 	Junk          float64  // Items a second to each liar, in the junk workloads.
+	Fakes         float64  // Made-up items a second from each liar that floods.
+	Trust         string   // As in trace.Header.
 	Liars         *float64 // A share of all peers.
 	Scheme        string
 	Sizes         map[string]int // As trace.Header.CustomSizes.
@@ -50,8 +52,8 @@ type Options struct {
 type Workload struct {
 	Header trace.Header
 
-	rate, junk float64
-	script     func(*script)
+	rate, junk, fakes float64
+	script            func(*script)
 }
 
 // New returns the built-in workload of that name.
@@ -89,10 +91,12 @@ func (s scenario) sized(o Options) (*Workload, error) {
 		return nil, fmt.Errorf("the rate is %v; it must be a positive number of deliveries a second", o.Rate)
 	case !(o.Junk >= 0) || math.IsInf(o.Junk, 0):
 		return nil, fmt.Errorf("the rate of junk is %v; it must be a positive number of items a second", o.Junk)
+	case !(o.Fakes >= 0) || math.IsInf(o.Fakes, 0):
+		return nil, fmt.Errorf("the rate of fakes is %v; it must be a positive number of items a second", o.Fakes)
 	}
 	h := trace.Header{
 		Nodes: nodes, Epoch: cmp.Or(o.Epoch, DefaultEpoch).Seconds(), Epochs: cmp.Or(o.Epochs, s.epochs),
-		Window: o.Window.Seconds(), Popular: o.Popular, Rare: o.Rare, Name: s.name, Seed: o.Seed, CustomSizes: maps.Clone(o.Sizes), Share: o.Share,
+		Window: o.Window.Seconds(), Popular: o.Popular, Rare: o.Rare, Name: s.name, Seed: o.Seed, CustomSizes: maps.Clone(o.Sizes), Share: o.Share, Trust: o.Trust,
 		Liars: pick(stream(o.Seed, "liars"), upTo(nodes), int(share*float64(nodes)+1e-9)),
 	}
 	if o.Scheme != "" {
@@ -105,7 +109,7 @@ func (s scenario) sized(o Options) (*Workload, error) {
 	if err := h.Validate(); err != nil {
 		return nil, err
 	}
-	return &Workload{Header: h, rate: cmp.Or(o.Rate, DefaultRate), junk: o.Junk, script: s.script}, nil
+	return &Workload{Header: h, rate: cmp.Or(o.Rate, DefaultRate), junk: o.Junk, fakes: o.Fakes, script: s.script}, nil
 }
 
 // Generate calls emit with each line in order of time, and stops at its first
@@ -114,6 +118,7 @@ func (s scenario) sized(o Options) (*Workload, error) {
 func (w *Workload) Generate(emit func(trace.Line) error) error {
 	world, due := newWorld(w.Header), &agenda{share: w.Header.Share}
 	s := &script{world: world, rng: stream(w.Header.Seed, "script"), due: due}
+	s.fakes = int(math.Ceil(w.fakes * w.Header.Epoch))
 	w.script(s)
 	if s.junk != nil {
 		s.junk.perLiar = cmp.Or(w.junk, s.junk.perLiar)
