@@ -15,7 +15,7 @@ import traceback
 sys.dont_write_bytecode = True
 
 from clients import Clients
-from network import Network, Unclear
+from network import Network
 from plants import missed
 from rules import Verdict
 from scenes import SCENES, Stage
@@ -50,8 +50,8 @@ def play(options: argparse.Namespace, folder: pathlib.Path) -> int:
         for name in options.scenes:
             SCENES[name](stage)
         (folder / "record").write_bytes(pickle.dumps(stage.mail.finish()))
-    except Unclear as why:
-        print(f"could not tell: {why}", *net.died, *(f"node {n}: {net.call(n, '/v1/ready')}" for n in net.up()), sep="\n")
+    except Exception:
+        print("Could not tell:", traceback.format_exc(), *net.died, *(f"node {n}: {net.call(n, '/v1/ready')}" for n in net.up()), sep="\n")
         return UNCLEAR
     return judge(folder)
 

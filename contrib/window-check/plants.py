@@ -47,6 +47,7 @@ def planted(record: Record) -> dict[str, Record]:
         rules.CUT_OFF: dataclasses.replace(with_lookups(lookup(late, denied, "rare")), isolated=[(0, zero, late + 1)]),
         rules.UNDENIED: with_lookups(shown, lookup(zero + 1, denied)),
         rules.REMEMBERED: with_lookups(shown, lookup(late, denied)),
+        rules.CURRENT: with_lookups(lookup(late, {"status": "stale"}, final=True)),
         rules.ALIVE: dataclasses.replace(base, died=["n0"]),
     }
 

@@ -56,4 +56,6 @@ class Record:
     again: dict[str, int] = dataclasses.field(default_factory=dict)
     # When each node began to run the program under test, if an earlier release founded the network.
     upgraded: dict[int, float] = dataclasses.field(default_factory=dict)
+    # Their claims stay in tallies, but list nothing once their keys have retired.
+    left: list[int] = dataclasses.field(default_factory=list)
     died: list[str] = dataclasses.field(default_factory=list)

@@ -21,6 +21,7 @@ EPOCHS = "4: epochs never go back, or ahead"
 CUT_OFF = "4: a node that is cut off says so"
 UNDENIED = "5: what was shown is not denied"
 REMEMBERED = "5: what was shown is remembered"
+CURRENT = "4: all answers are current in the end"
 ALIVE = "no process exits by itself"
 
 
@@ -42,7 +43,8 @@ class Verdict:
         for a in filter(self.is_ours, record.tallies):
             self.tally(a)
         for f, count in record.again.items():
-            owed = self.owed(record.campaigns[f])
+            stayed = {n: copy for n, copy in record.campaigns[f].copies.items() if n not in record.left}
+            owed = self.owed(Campaign(f, stayed))
             if owed >= record.need:
                 self.check(LISTED_AGAIN, 4 * count >= 3 * owed, None, f, f"count {count}")
         self.check(ALIVE, not record.died, None, "", str(record.died))
@@ -87,7 +89,13 @@ class Verdict:
             self.check(CUT_OFF, a.code != 200 or a.page["stale"], a, "", a.code)
         kind = "final lookups" if a.final else "lookups"
         self.shares[kind] += len(a.about)
-        self.shares[f"{kind} with no verdict"] += len(a.about) - sum(result["status"] != "stale" for _, result in self.results(a))
+        verdicts = [f for f, result in self.results(a) if result["status"] != "stale"]
+        self.shares[f"{kind} with no verdict"] += len(a.about) - len(verdicts)
+        if a.final:
+            self.check(CURRENT, len(verdicts) == len(a.about), a, "", f"{len(a.about) - len(verdicts)} lookups have no verdict")
+        else:
+            self.shares["lookups of new mail"] += 1
+            self.shares["lookups of new mail with no verdict"] += a.about[0] not in verdicts
         for f, result in self.results(a):
             c, status, count = self.r.campaigns.get(f, Campaign(f, {})), result["status"], result.get("count", 0)
             possible = sum(copy.offered is not None and copy.offered < a.back for copy in c.copies.values())
@@ -118,6 +126,8 @@ class Verdict:
     def tally(self, a: Answer) -> None:
         kind = "final tallies" if a.final else "tallies"
         self.shares[kind] += 1
+        if a.final:
+            self.check(CURRENT, a.code == 200 and not a.page["stale"], a, a.about[0], f"the tally is stale, with code {a.code}")
         if a.code != 200 or a.page["stale"]:
             self.shares[f"{kind} with no verdict"] += 1
             return
@@ -134,7 +144,8 @@ class Verdict:
         lines = [f"  {rule}: {self.checked[rule]} checked, {len(self.broken[rule])} broken" + "".join(f"\n      {case}" for case in self.broken[rule][:4])
                  for rule in sorted(self.checked)]
         copies = [copy for c in self.r.campaigns.values() for copy in c.copies.values() if copy.confirmed]
-        shares = [(f"{kind} with no verdict", self.shares[f"{kind} with no verdict"], self.shares[kind]) for kind in ("lookups", "tallies", "final lookups", "final tallies")]
+        shares = [(f"{kind} with no verdict", self.shares[f"{kind} with no verdict"], self.shares[kind])
+                  for kind in ("lookups", "lookups of new mail", "tallies", "final lookups", "final tallies")]
         shares += [("due lookups excused by an outage", self.shares["due lookups excused by an outage"], self.shares["due lookups"]),
                    ("posts refused or unanswered", sum(code != 200 for code in self.r.posts), len(self.r.posts)),
                    ("confirmed copies not owed after a lost disk", sum(c.forfeit for c in copies), len(copies)),

@@ -128,9 +128,10 @@ def disks(s: Stage) -> None:
 @scene
 def committee(s: Stage) -> None:
     """A whole committee loses its disks. Only what relays that kept theirs have sent is owed."""
-    lost = sorted(s.mail.record.node_of[peer] for peer in s.net.status(s.some(1)[0])["committee"])
-    s.wait(3)
-    s.wipe(lost)
+    c = s.mail.campaign([0])
+    s.wait(2)
+    committee = s.net.call(0, f"/v1/reports/{c.fingerprint}?epoch={c.copies[0].epoch}")[1]["committee"]
+    s.wipe(sorted(s.mail.record.node_of[peer] for peer in committee))
     s.mail.recover()
 
 
@@ -199,9 +200,10 @@ def rosters(s: Stage) -> None:
 
 @scene
 def departures(s: Stage) -> None:
-    """One member changes its key and another leaves. Their claims still count after both keys have retired."""
+    """One member changes its key and another leaves. The scene lasts until both keys have retired."""
     changes, leaves = s.some(2)
     s.mail.relays.remove(leaves)
+    s.mail.record.left.append(leaves)
     s.wait(9)
     s.net.say(s.net.command("rekey", "--dir", f"n{changes}", via=changes))
     s.net.say(s.net.command("leave", "--dir", f"n{leaves}", via=leaves))
