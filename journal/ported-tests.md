@@ -259,7 +259,7 @@ They are in files tagged `!streams`, and run there unchanged. A successor in `de
 | `TestLiarsProbesKeepNoHonestProbeFromItsAnswer` | liars' requests crowd out no honest one | `TestLiarsRequestsKeepNoHonestOneFromItsReceipt` |
 | `TestLiarsWhoSayThatEverySumDiffersCostLittleAndHideNothing` | asking for repeats costs little | `TestLiarsWhoSayThatTheyLackEverythingCostLittleAndHideNothing`. It counts all that liars are sent, so its limit has their third of the tries too |
 | `TestLiarsAnswerTheRoundsFalsely` | the lab's liars do attack the rounds | Nothing: there are no rounds |
-| `TestAStrandedHolderFindsANewDetour` | a holder with liars on all its paths to the home is counted | `TestAStrandedHolderIsCounted`, by the twin. **With the twin out of reach too, nothing does:** streams have no detours |
+| `TestAStrandedHolderFindsANewDetour` | a holder with liars on all its paths to the home is counted | `TestAStrandedHolderIsCounted`, by the twin. With the twin out of reach too, an Ask takes a detour (`TestAHolderWithNoSoundPathIsSavedThroughANeighbour`). **Nothing does if liars also give it a receipt** |
 | `TestOneLiarsBacklogCannotKeepAMemberFromSigning`, `TestALiarCannotHaveAHolderFloodItsCommittee`, `TestASmuggledForgeryDoesNotPassForItsVictimsReport`, `TestAReportHasLeftForItsTwinBeforeItIsCalledSaved`, `TestARestartCostsSecondsThoughLiarsHaveStuffedTheWindow` | as named | Scenes of the same names. The third and fourth now judge tallies, and not copies on their way |
 | `TestANewcomerGivesNoTallyThroughTooFewOldMembers`, `TestANewHomeThatIsWipedBeforeItsFirstEpochSignsNoLowCount` | no low tally just after a version | Scenes of the same names. In the first a report is really hidden, and a stale tally will do for a refusal. In the second the old home has the report, since nothing is filed ahead |
 | `TestARepeatIsNeverBatched` | repeats cost little | `TestARepeatIsStoredOnce`. It allows a receipt every 2 s |
@@ -301,6 +301,9 @@ They have 42 peers in committees of seven, where the originals had 70 to 400, an
 The other unit tests of `window`, `member`, `reporter`, `arrears`, `inquiry` and the old `prover` have not been ported. Most test those packages' own structures. These do not, and need a successor before their packages go:
 `TestNewcomersThatStartLateWaitForNoOtherNewcomer`, `TestAWeekOfPlannedMailIsFetchedAboutOnce`, `TestATallyThatAnswersCannotCarrySaysSo` and `TestARetiredSourceAddsNoHolder`.
 
+`TestEmptyDisksDoNotVouchForEachOther` no longer ends with a signed tally while the loss is in the window: [that cannot be right](vouching.md#a-committee-that-has-lost-most-of-its-disks-j210). Every peer must count the report and be ready, and all must sign once the loss has left the window. `TestKeepersThatWereDownDuringAWipeHideNoLoss` is the same scene with a report in between, and the old plane fails it.
+`route.TestADetourLeadsBackTheSameWayAndIsOnlyForProbes` now tries a proof as the kind that may take no detour, since an Ask may.
+
 ## When a version came to begin by a handover
 
 See [the decision](handover.md).
@@ -334,7 +337,7 @@ These are unchanged, and now run only in the default build. The streams build ha
 |---|---|
 | `e2e.TestOldEpochsAreDropped` | **Weaker:** it leaves out the shelves, which last 2,016 epochs by design. `node.TestAShelfLastsUntilTheHorizonAndIsThenDeleted` checks those, with clocks that are set forward |
 | `node.TestPyzorsReportIsInTheLogWhenItIsAnswered` | It looks for the report on the copied shelves too |
-| `rosterchange.TestRosterChangesUnderLoad` | **Not ported, and it fails under the tag.** It wants a receipt of each epoch's own roster, where a report now keeps its first. [A patch](trials/rosterchange-under-streams.patch) on `cc1ac086` allows for that. It showed that tallies which were open at a new version came back stale, which is mended. It still fails: a leaver's last reports are counted, but never get a receipt |
+| `rosterchange.TestRosterChangesUnderLoad` | It wanted a receipt of each epoch's own roster, where a report now keeps its first. It takes one of any roster that has been in force since the report's date, and checks the signers against that one. It showed that tallies which were open at a new version came back stale, and that a leaver's last reports got no receipt. Both are mended |
 
 ## The liars, the simulator and the planted bugs under streams
 

@@ -27,7 +27,27 @@ The first rule had only `own`, `past` and `doubt`. It passed 300 random storms, 
 - Waiting two epochs after a wipe, for fear of nine liars of sixteen, failed tests that allow 8 s. The path's peers refill the member anyway, so it waits for those, and for open seals to end.
 - Founders with copied folders look wiped. They have lost nothing if every mate is there. That keeps H16's case of backups from before a first run.
 
-## A committee that has lost most of its disks
+## A committee that has lost most of its disks (J210)
 
-Its items' tallies stay stale for the window (J210), where the old plane signed again on the twin's word. We kept it so.
-A committee that is cut off, saves a report of one of its own members, and is then wiped looks just like one that was only wiped. Signing again is what gave J100, J103 and Y120. Listings do not wait for any of this.
+Its items' tallies stayed stale for the window, though every report was back. So did those of every item that had it as a spare. Among 36 real nodes, wiping one committee of three left 396 of 396 tallies stale. The old plane signed again on the twin's word.
+
+The trouble is what the committee may have saved before the wipe. One that is cut off, saves a report of one of its own members, and is then wiped looks just like one that was only wiped.
+
+| option | outcome |
+|---|---|
+| Take the twin's word always, as the old plane did | Three new scenes give the old plane a low tally that is not stale: a cut of 15 s, a twin that was down, and mates that were down |
+| Visit every member, as after a version | Only on paper. It misses the same reports, since their holders are wiped too, and costs n² links |
+| Take no receipt during a cut, so that silence hides nothing | Built. It fails `TestWhatTheSmallerSideSavesOutlastsALongCut`, which wants such mail saved |
+| Let a founder start with nothing missed | Built. A founder that started late then vouched for what it had never seen (`TestAFounderVouchesForNothingThatItMissed`) |
+| **A peer states since when it has missed nothing, and 10 s of silence ends that** | Kept. All scenes of J210 pass, but for the end of one |
+
+So a committee that is wiped and restarted at once is mended in seconds, by its path or by one survivor. One that was gone for over 10 s is not, and tallies stay stale for the window. Listings do not wait for any of this.
+The price is J220: a cut, a receipt, a wipe and a return that all fit in those 10 s, after up to 4.5 s in which silence is not yet noticed. No shorter time would outlast a restart.
+
+A member that had lost an earlier version's reports used to sign no count until it had inherited. The asker already drops such a count unless it is whole, so that rule went.
+
+**The end of `TestEmptyDisksDoNotVouchForEachOther`** wanted a signed tally after three of seven were down while the other four were wiped. With one report saved in between, every disk is the same, and the old plane then signs too low a count. We replaced that end.
+
+## Readiness
+
+A member was unready at every version, until its new mates were Level. With a long window that is the whole hand-over, at all members at once. It showed as survivors of an exodus that took 0.8 to over 1 epoch to be ready. A member now stays caught up until it starts again or loses something.

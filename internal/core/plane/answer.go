@@ -40,7 +40,7 @@ func (p *Plane) takeQuestion(m wire.Message) (work params.Work, honest bool) {
 // maySign says whether the member has every report of an epoch's tally that it has given a receipt for.
 func (p *Plane) maySign(epoch uint64) bool {
 	e, first := p.era(), p.seat.Rules.FirstCounted(epoch)
-	return max(e.Own, e.Doubt, p.away(*e), p.oldest) <= first && (e.Past <= first || p.statement.Lost <= first && !p.releases())
+	return max(e.Own, e.Doubt, p.away(*e), p.oldest) <= first
 }
 
 // answerHeld calls for the Levels that questions wait for, and answers those that have them, or have waited for long enough.

@@ -169,6 +169,9 @@ func (p *Plane) choose(a *ask, assigned rules.Assignment) int {
 // ways returns the headers of an Ask's next try. It leaves out paths whose first peer is silent.
 func (p *Plane) ways(a *ask, item evidence.Item) (ways []wire.Message) {
 	layout, committee := p.seat.Rules.Layout, p.choose(a, p.seat.Rules.Assign(item))
+	if !p.seated() {
+		return p.askThroughVia(a, committee)
+	}
 	first, found := p.goodPaths[committee]
 	if !found {
 		first = p.seat.Router.Place.Seat
@@ -179,6 +182,9 @@ func (p *Plane) ways(a *ask, item evidence.Item) (ways []wire.Message) {
 	}
 	if a.tries > 0 && !p.failing(committee) && !p.now.Pressed {
 		wanted = askPaths
+	}
+	if a.tries > 1 && wanted > 1 { // Liars may be on all of its own paths.
+		ways = p.askThroughVia(a, committee)
 	}
 	for _, path := range paths {
 		if len(ways) < wanted && p.isOpen(path, committee) {
@@ -207,7 +213,7 @@ type parcel struct {
 
 func pack(parcels []*parcel, way wire.Message, urgent bool, r evidence.Report) []*parcel {
 	i := slices.IndexFunc(parcels, func(p *parcel) bool {
-		return p.To == way.To && p.Path == way.Path && p.Epoch == way.Epoch && len(p.Reports) < PageRows
+		return p.To == way.To && p.Path == way.Path && p.Detoured == way.Detoured && p.Epoch == way.Epoch && len(p.Reports) < PageRows
 	})
 	if i < 0 {
 		i, parcels = len(parcels), append(parcels, &parcel{Message: way})

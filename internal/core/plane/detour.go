@@ -6,8 +6,11 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // detour looks at the rows that have come since it last did, and at all recent ones if another peer has fallen silent.
@@ -64,6 +67,29 @@ func (p *Plane) nearer(one, other, to int) bool {
 		one, other = layout.Toward(one, to), layout.Toward(other, to)
 	}
 	return other != to
+}
+
+// vias returns the peers through which a routed message can take a detour to a committee, in a random order.
+func (p *Plane) vias(to int) (ids []roster.ID) {
+	for _, i := range p.Random.Perm(len(p.active)) {
+		l := p.active[i]
+		admitted := !p.seated() || p.seat.Router.IsNeighbour(l.id) && !l.mate && l.committee != to
+		if admitted && l.committee != nowhere && p.heard(l.id) {
+			ids = append(ids, l.id)
+		}
+	}
+	return ids
+}
+
+// askThroughVia returns the header of an Ask that takes a detour, if it can. A peer that has left has no other way.
+func (p *Plane) askThroughVia(a *ask, committee int) (ways []wire.Message) {
+	layout := p.seat.Rules.Layout
+	for _, via := range lo.Slice(p.vias(committee), 0, 1) {
+		path := layout.PlaceOf(via).Seat
+		m := wire.Message{Kind: Ask, Period: p.seat.Rules.Period(a.table.epoch)}
+		ways = append(ways, m.Along(path, p.seat.Self, layout.At(committee, path)).Through(via))
+	}
+	return ways
 }
 
 // A detoured item has come to this spare more than once.

@@ -101,13 +101,11 @@ func (p *Plane) askAnew(q *inquiry) {
 }
 
 func choicesOf(item evidence.Item) func(*rules.Version) scope {
-	return func(v *rules.Version) (s scope) {
+	return func(v *rules.Version) scope {
 		assigned := v.Assign(item)
-		for choice := range min(Choices, assigned.Choices()) {
-			s.savers = append(s.savers, assigned.Committee(choice))
-		}
-		s.heirs = s.savers[:1]
-		return s
+		all := lo.Times(assigned.Choices(), assigned.Committee)
+		keepers := min(rules.Keepers, len(all))
+		return scope{keepers: all[:keepers], spares: all[keepers:], heirs: all[:1]}
 	}
 }
 
@@ -118,7 +116,8 @@ func (p *Plane) askEarlier(q *inquiry) {
 		return
 	}
 	q.oldest--
-	for _, committee := range choicesOf(q.Item)(v).savers {
+	s := choicesOf(q.Item)(v)
+	for _, committee := range slices.Concat(s.keepers, s.spares) {
 		for _, id := range v.Layout.Members(committee) {
 			if _, seated := p.seat.Rules.Layout.Place(id); seated && !slices.Contains(q.asked, id) {
 				q.asked = append(q.asked, id)
@@ -138,12 +137,8 @@ func (p *Plane) question(q *inquiry, id roster.ID) {
 	if p.heard(id) && (id == p.seat.Self || router.IsNeighbour(id)) {
 		return
 	}
-	vias := lo.Filter(router.Neighbours, func(via roster.ID, _ int) bool {
-		committee := layout.PlaceOf(via).Committee
-		return committee != p.committee && committee != place.Committee && p.heard(via)
-	})
-	for _, i := range p.Random.Perm(len(vias))[:min(params.Detours, len(vias))] {
-		p.out.Send(m.Through(vias[i]))
+	for _, via := range lo.Slice(p.vias(place.Committee), 0, params.Detours) {
+		p.out.Send(m.Through(via))
 	}
 	if q.repeats > 0 { // Then a mate of the member passes it on.
 		p.out.Send(m.Along(p.Random.IntN(layout.Paths()), p.seat.Self, id))

@@ -84,6 +84,8 @@ const (
 	// maxVerdicts is how many reports are remembered as verified, at least.
 	maxVerdicts = 1 << 15
 
+	// lateReports is how many kept reports the shelves before the window may have. That is 13 MiB of index.
+	lateReports = 1 << 20
 	// DefaultBudget is the disk that shelves may take.
 	DefaultBudget = 64 << 30
 )
@@ -116,6 +118,8 @@ const (
 const (
 	// callEvery is how often a member that lacks something calls for Levels.
 	callEvery = 2 * beat
+	// briefAbsence is for how long a peer may be silent, and be taken to have saved nothing meanwhile if it comes back wiped.
+	briefAbsence = 10 * time.Second
 	// A network of up to mostVisited members, with a window of leastVisitedReach epochs or more, inherits by visits.
 	// In any other, tallies ask the former committees until the window has passed.
 	mostVisited       = 4096

@@ -32,6 +32,7 @@ type link struct {
 	suspicion suspicion
 	ration    flow.Bucket // of slow reports in its seals
 	greetAt   time.Duration
+	heardAt   time.Duration // the last beat at which it was heard
 	slowUntil time.Duration // it has not answered a Want
 }
 

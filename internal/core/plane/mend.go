@@ -72,6 +72,7 @@ func (p *Plane) beginEra() {
 	if len(p.statement.Eras) > 0 { // A peer that its mates have mended since a loss or a reboot had yet to serve any later version then.
 		last := p.era()
 		e.Own, e.Doubt, e.Away = lo.Ternary(last.Own < p.statement.Lost, 0, e.Own), min(e.Doubt, last.Doubt), last.Away
+		e.Missed = lo.Ternary(last.Missed <= r.FromEpoch, 0, last.Missed)
 	}
 	e.Past = 0
 	if r.Version > 1 {
@@ -87,7 +88,7 @@ func (p *Plane) checkDisk() {
 	if p.repairing || !p.Shelves.Damaged() || p.damaged && len(p.Shelves.Spoilt()) == 0 {
 		return
 	}
-	p.damaged, p.repairing = true, true
+	p.damaged, p.repairing, p.caughtUp = true, true, false
 	p.statement, p.copied = Statement{Lost: Never, Rebooted: Never}, false
 	p.beginEra()
 	p.abandonRelease()
@@ -122,7 +123,7 @@ func (p *Plane) dateLosses() {
 	if !p.now.Connected || p.now.ClockIsWrong || max(s.Lost, s.Rebooted, e.Away) != Never {
 		return
 	}
-	untouched := p.epochAfter(3*clock.Skew) + 1
+	untouched := p.untouched()
 	for _, epoch := range []*uint64{&s.Lost, &s.Rebooted, &e.Own, &e.Doubt, &e.Away} {
 		if *epoch == Never {
 			*epoch = untouched
@@ -133,6 +134,9 @@ func (p *Plane) dateLosses() {
 	}
 	p.saveStatement()
 }
+
+// untouched returns the first epoch in which no report can have been dated yet.
+func (p *Plane) untouched() uint64 { return p.epochAfter(3*clock.Skew) + 1 }
 
 // callForLevels does so on the links whose statements this peer is waiting for.
 func (p *Plane) callForLevels() {
@@ -189,6 +193,9 @@ func (p *Plane) mend() {
 	if e.whole() > floor {
 		p.fillGaps(e, floor)
 	}
+	if p.seeksWitness() {
+		p.takeWitness(e, floor)
+	}
 	p.vouched = p.vouchedSince(p.cutAt)
 	if mates.whole() || p.vouched <= floor {
 		e.Away = 0
@@ -199,7 +206,7 @@ func (p *Plane) mend() {
 	if *e != before {
 		p.saveStatement()
 	}
-	p.heardAll = mates.whole() && p.heardPath()
+	p.noteCaughtUp(mates.whole() && p.heardPath())
 }
 
 func (p *Plane) fillGaps(e *Era, floor uint64) {
@@ -228,5 +235,5 @@ func (p *Plane) heardPath() bool {
 
 func everyCommittee(v *rules.Version) scope {
 	all := lo.Range(v.Layout.Committees())
-	return scope{all, all}
+	return scope{keepers: all, heirs: all}
 }

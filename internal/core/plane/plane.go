@@ -82,12 +82,13 @@ type Plane struct {
 	found          []shelf.Place
 	oldest         uint64 // the first epoch that is kept
 	statement      Statement
-	// lostAt is when the disk was last found lost or damaged, and cutAt when the peer was last cut off.
-	lostAt, cutAt time.Duration
+	// lostAt is when the disk was last found lost or damaged, cutAt when the peer was last cut off, and missedAt when it last raised Missed.
+	lostAt, cutAt, missedAt time.Duration
 	// copied says that the last loss may have been none: see Copied.
 	copied, damaged bool
 	// repairing says that damage has been found, and is still on the shelves.
 	repairing bool
+	caughtUp  bool
 	term
 	holder
 }
@@ -111,9 +112,8 @@ type term struct {
 	slowBudget      flow.Bucket
 
 	levels map[roster.ID]level
-	// vouched is the first epoch that the Levels since the last cut vouch for. heardAll says that none is left to wait for.
+	// vouched is the first epoch that the Levels since the last cut vouch for.
 	vouched   uint64
-	heardAll  bool
 	newLevels bool
 	visits    visits
 
@@ -133,7 +133,7 @@ func New(cfg Config) *Plane {
 	p := &Plane{Config: cfg, up: map[roster.ID]bool{}, shares: map[roster.ID]*flow.Bucket{}, eager: flow.NewBucket(eagerRows, 2*eagerRows)}
 	p.recallStatement()
 	if len(p.statement.Eras) > 0 {
-		p.era().Away = Never
+		p.era().Away, p.era().Missed = Never, Never
 	}
 	p.saveStatement()
 	return p
@@ -240,6 +240,8 @@ func (p *Plane) Tick(now role.Moment) Output {
 	if p.seated() {
 		p.tickSeated()
 	}
+	p.sweepShelves()
+	p.sendAsks()
 	p.work = max(p.work, p.budget()/2) // What has been taken must go on, however much more is coming.
 	p.tendLinks()
 	p.serveLinks()
@@ -263,12 +265,11 @@ func (p *Plane) tickSeated() {
 	p.followLinks()
 	p.seal()
 	p.closeSeals()
-	p.sweepShelves()
-	p.sendAsks()
 	newBeat := p.now.Mono >= p.beatAt
 	if newBeat {
 		p.beatAt = p.now.Mono + beat
 		p.setFloodBudget()
+		p.watchStreams()
 		p.detour()
 		p.shareDetoured()
 		p.forgetWants()

@@ -44,7 +44,9 @@ func (p *Plane) takeReceipt(m wire.Message) (work params.Work, honest bool) {
 	if _, err := p.seat.Rules.VerifyReceipt(receipt); err != nil {
 		return work, false
 	}
-	p.goodPaths[receipt.Committee] = m.Path
+	if !m.Detoured {
+		p.goodPaths[receipt.Committee] = m.Path
+	}
 	delete(p.failures, receipt.Committee)
 	p.logReceipt(t, receipt, names)
 	return work, true

@@ -82,21 +82,3 @@ func (p *Plane) spendShare(holder roster.ID) bool {
 	}
 	return p.shares[holder].Take(p.now.Mono)
 }
-
-// Expire drops the shelves that are over, given an epoch that has surely begun.
-func (p *Plane) Expire(surely uint64) {
-	reach := p.seat.Rules.Reach()
-	first := rules.Before(surely, reach+rules.MaxLate)
-	if p.takes(tight) && len(p.tables) > 0 && p.summed(p.tables[0]) && p.tables[0].unsaved == 0 {
-		first = max(first, min(p.tables[0].epoch+1, rules.Before(surely, reach+rules.Retain+1)))
-	}
-	if first <= p.oldest {
-		return
-	}
-	p.oldest = first
-	p.Shelves.Drop(first)
-	gone := func(t *table) bool { return t.epoch < first }
-	for _, tables := range []*[]*table{&p.tables, &p.loaded, &p.loading, &p.owing} {
-		*tables = slices.DeleteFunc(*tables, gone)
-	}
-}

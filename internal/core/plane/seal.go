@@ -61,7 +61,7 @@ func (p *Plane) newRation(times float64) flow.Bucket {
 // takeAsk verifies one report of a long Ask at once, so that a forger is found before its reports spoil a verification of many.
 func (p *Plane) takeAsk(from roster.ID, m wire.Message) (work params.Work, honest bool) {
 	ask, err := ReadAsk(slices.Clone(m.Body))
-	if err != nil || m.Detoured || !slices.Contains(p.seat.Router.Serves, m.Path) || m.Epoch > p.lastServed() {
+	if err != nil || !slices.Contains(p.seat.Router.Serves, m.Path) || m.Epoch > p.lastServed() {
 		return 0, err == nil
 	}
 	m.Body = nil
@@ -116,6 +116,8 @@ func compareFlags(a, b bool) int { return cmp.Compare(appendFlag(nil, a)[0], app
 func (p *Plane) rationAsked() (taken []asked) {
 	seen, turns, waiting := map[Name]bool{}, map[roster.ID]int{}, p.asked[:0]
 	var slow []asked
+	// Anybody can send a holder's report on a detour, and must not take its receipt by that.
+	slices.SortStableFunc(p.asked, func(a, b asked) int { return compareFlags(a.came.Detoured, b.came.Detoured) })
 	for _, a := range p.asked {
 		t := p.table(a.came.Epoch)
 		switch {
@@ -161,7 +163,7 @@ func (p *Plane) keepAsked(all []asked) (kept []asked) {
 	for i, isTrue := range p.verify(reports...) {
 		switch a := all[i]; {
 		case !isTrue: // The liar is its origin, or on its path.
-			p.out.Liars = append(p.out.Liars, role.Offence{Kind: Ask, Link: a.from, Carried: true, Origin: a.came.Origin, Path: uint16(a.came.Path)})
+			p.out.Liars = append(p.out.Liars, role.Forged(a.from, a.came))
 		case p.share(p.table(a.came.Epoch), a):
 			kept = append(kept, a)
 		}
@@ -185,7 +187,9 @@ func (p *Plane) openSeal(all []asked, urgent bool) {
 	var reports []evidence.Report
 	for _, a := range all {
 		names.Names, reports = append(names.Names, a.name), append(reports, a.Report)
-		s.replies[a.Holder] = a.came.Reply(wire.Receipt, nil)
+		if _, known := s.replies[a.Holder]; !known || !a.came.Detoured {
+			s.replies[a.Holder] = a.came.Reply(wire.Receipt, nil)
+		}
 	}
 	s.batches = Batches(p.seat.Rules, p.committee, reports)
 	s.Seal = rules.NewSeal(s.batches...)

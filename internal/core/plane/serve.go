@@ -303,8 +303,12 @@ func (p *Plane) owes(l *link, r *row) (marks Marks, first bool) {
 			return marks, !old
 		}
 		if r.marks.has(keeper) {
-			return ahead & (r.places.of(p.committee) - 1), false // Those are the earlier choices.
+			marks = ahead & (r.places.of(p.committee) - 1) // Those are the earlier choices.
 		}
+		if r.marks.has(toAny) {
+			marks |= r.places.of(l.committee) & ToKeepers // It may have lost its disks, with all who carried the row to it.
+		}
+		return marks, false
 	case r.marks.has(earlier):
 		return r.marks & r.places.of(l.committee), false
 	}

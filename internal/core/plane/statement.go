@@ -38,20 +38,23 @@ type Era struct {
 	Doubt uint64
 	// Away is 0 once the peer has caught up. After a start it is the next epoch, and says as much as Doubt, but only for some epochs.
 	Away uint64
+	// From Missed on, no absence has kept from it a saved report of its committee's items, whoever signed for that.
+	Missed uint64
 }
 
 func (e Era) whole() uint64  { return max(e.Own, e.Past) }
+func (e Era) steady() uint64 { return max(e.Own, e.Doubt, e.Missed) }
 func (e Era) latest() uint64 { return max(e.Own, e.Past, e.Doubt, e.Away) }
 
 // Under returns the Era of a version. A peer that has none never served that version, unless it has forgotten doing so.
 func (s Statement) Under(r *roster.Roster) Era {
 	if r.Version <= s.Released {
-		return Era{Version: r.Version, Own: Never, Past: Never}
+		return Era{Version: r.Version, Own: Never, Past: Never, Missed: Never}
 	}
 	if i := slices.IndexFunc(s.Eras, func(e Era) bool { return e.Version == r.Version }); i >= 0 {
 		return s.Eras[i]
 	}
-	e := Era{Version: r.Version, Past: Never}
+	e := Era{Version: r.Version, Past: Never, Missed: Never}
 	if r.FromEpoch < s.Lost {
 		e.Own = s.Lost
 	}
@@ -67,7 +70,7 @@ func (s Statement) Pack() []byte { return s.pack(nil) }
 func (s Statement) pack(b []byte) []byte {
 	b = appendNumbers(b, s.Lost, s.Rebooted, s.Released, uint64(len(s.Eras)))
 	for _, e := range s.Eras {
-		b = appendNumbers(b, e.Version, e.Own, e.Past, e.Doubt, e.Away)
+		b = appendNumbers(b, e.Version, e.Own, e.Past, e.Doubt, e.Away, e.Missed)
 	}
 	return b
 }
@@ -80,7 +83,7 @@ func readStatement(in *wire.Reader) Statement {
 		in.Fail()
 	}
 	for range min(eras, maxEras) {
-		s.Eras = append(s.Eras, Era{in.Uint64(), epoch(), epoch(), epoch(), epoch()})
+		s.Eras = append(s.Eras, Era{in.Uint64(), epoch(), epoch(), epoch(), epoch(), epoch()})
 	}
 	return s
 }
@@ -144,8 +147,24 @@ func (c committee) vouches(from func(Era) uint64) uint64 {
 func pastOf(e Era) uint64 { return e.Past }
 func ownOf(e Era) uint64  { return e.Own }
 
-// A scope is the committees of one version that may have saved some reports, and those that must have inherited them.
-type scope struct{ savers, heirs []int }
+// A scope is the committees of one version that may have saved some reports: those that keep them, and spares.
+// The heirs must have inherited them.
+type scope struct{ keepers, spares, heirs []int }
+
+// savedFrom returns the first epoch from which the hearing has all that was saved in a scope.
+// A spare sends on what it saves. So its losses do not matter, if all of it is heard, and the keepers have missed nothing.
+func (p *Plane) savedFrom(h hearing, v *rules.Version, s scope) (saved uint64) {
+	steady := uint64(0)
+	for _, index := range s.keepers {
+		c := p.committeeOf(h, v, index)
+		saved, steady = max(saved, c.vouches(ownOf)), max(steady, c.vouches(Era.steady))
+	}
+	for _, index := range s.spares {
+		c := p.committeeOf(h, v, index)
+		saved = max(saved, min(c.vouches(ownOf), lo.Ternary(c.whole(), steady, Never)))
+	}
+	return saved
+}
 
 // covers returns the first epoch from which the hearing has all that was saved under a version or an earlier one.
 // It goes back through the versions only while that is later than needed.
@@ -157,9 +176,7 @@ func (p *Plane) covers(h hearing, version, needed uint64, scopeOf func(*rules.Ve
 			break
 		}
 		s, inherited := scopeOf(v), uint64(0)
-		for _, index := range s.savers {
-			saved = max(saved, p.committeeOf(h, v, index).vouches(ownOf))
-		}
+		saved = max(saved, p.savedFrom(h, v, s))
 		for _, index := range s.heirs {
 			inherited = max(inherited, p.committeeOf(h, v, index).vouches(Era.whole))
 		}

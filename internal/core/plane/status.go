@@ -8,7 +8,7 @@ import (
 
 // Status is for operators.
 type Status struct {
-	// CaughtUp says that the member has all that it can get from its mates. Until then Awaited has those that are silent.
+	// CaughtUp says that the member has had all that it could get from its mates, since its start or its last loss. Until then Awaited has those that are silent.
 	CaughtUp bool
 	Awaited  []roster.ID
 	// LostUntil is the first epoch whose tallies the member can vouch for, if it has lost reports for good. Otherwise it is 0.
@@ -31,15 +31,24 @@ func (p *Plane) Status() Status {
 	if !p.seated() {
 		return s
 	}
-	e := p.era()
-	since := max(e.Own, e.Doubt, p.away(*e), p.vouched)
-	vouches := since <= p.seat.Rules.FirstCounted(p.now.Epoch)
-	s.CaughtUp = vouches || p.heardAll && since != Never
-	if s.CaughtUp && !vouches {
+	s.CaughtUp = p.caughtUp
+	if since := p.vouchesFrom(); s.CaughtUp && since != Never && since > p.seat.Rules.FirstCounted(p.now.Epoch) {
 		s.LostUntil = since + p.seat.Rules.Reach()
 	}
 	if !s.CaughtUp {
 		s.Awaited = slices.DeleteFunc(slices.Clone(p.seat.Router.Mates), p.heard)
 	}
 	return s
+}
+
+// vouchesFrom returns the first epoch for which the member and its mates vouch.
+func (p *Plane) vouchesFrom() uint64 {
+	e := p.era()
+	return max(e.Own, e.Doubt, p.away(*e), p.vouched)
+}
+
+// noteCaughtUp is told whether no mate is left to wait for. A cut or a version undoes nothing, or all members would be unready at once.
+func (p *Plane) noteCaughtUp(heardAll bool) {
+	since := p.vouchesFrom()
+	p.caughtUp = p.caughtUp || since <= p.seat.Rules.FirstCounted(p.now.Epoch) || heardAll && since != Never
 }

@@ -22,7 +22,7 @@ func (p *Plane) Take(now role.Moment, from roster.ID, m wire.Message) (work para
 		return 0, true
 	case !m.Routed:
 		return 0, p.takeFromLink(l, m)
-	case !p.seated():
+	case !p.seated() && m.Kind != wire.Receipt:
 		return 0, true
 	}
 	switch m.Kind {

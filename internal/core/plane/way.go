@@ -49,7 +49,10 @@ func (p *Plane) wayOf(r row) (w way) {
 		onward |= r.places.of(p.committee) - 1
 	}
 	for choice, committee := range r.places {
-		if committee != nowhere && onward.has(toChoice(choice)) && p.seated() {
+		if committee == nowhere || !p.seated() {
+			continue
+		}
+		if onward.has(toChoice(choice)) || toChoice(choice).has(ToKeepers) && p.steps[committee] == int(committee) {
 			w |= wayTo(p.steps[committee])
 		}
 	}

@@ -37,6 +37,15 @@ type Offence struct {
 	Carried bool
 }
 
+// Forged returns the offence of a routed message with a false report. Anybody can begin a detour, so those count apart from their paths.
+func Forged(link roster.ID, m wire.Message) Offence {
+	o := Offence{Kind: m.Kind, Link: link, Carried: true, Origin: m.Origin, Path: uint16(m.Path)}
+	if m.Detoured {
+		o.Path = ^o.Path
+	}
+	return o
+}
+
 // Send adds messages.
 func (o *Output) Send(messages ...wire.Message) { o.Messages = append(o.Messages, messages...) }
 

@@ -16,7 +16,7 @@ import (
 // message that is sent on several is lost only if each has a liar on it.
 //
 // A detour leaves the holder's committee out: it goes from the holder to a neighbour
-// in another, and takes the path from there. Only probes, questions and what answers them may take one.
+// in another, and takes the path from there. Only probes, asks, questions and what answers them may take one.
 //
 // Routed messages are not signed. A peer takes one only from the neighbour that comes
 // before it on the way, so a message is its origin's, or there is a liar on its path.
@@ -66,11 +66,11 @@ func ends(m wire.Message) (first, last roster.ID, allowed bool) {
 	case returns(m.Kind):
 		return m.Origin, m.Via, true
 	}
-	return m.Via, m.To, m.Kind == wire.Probe || m.Kind == wire.Copies || m.Kind == wire.Question
+	return m.Via, m.To, m.Kind.In(wire.Probe, wire.Copies, wire.Retries, wire.Question)
 }
 
 // returns says whether a kind takes a detour backwards, with its via last.
-func returns(kind wire.Kind) bool { return kind == wire.Missing || kind == wire.Answer }
+func returns(kind wire.Kind) bool { return kind.In(wire.Missing, wire.Receipt, wire.Answer) }
 
 // Way appends the peers that a message passes, its origin first. It adds none if there is no such way.
 func Way(hops []roster.ID, l *overlay.Layout, m wire.Message) []roster.ID {

@@ -89,7 +89,7 @@ func TestADetourLeadsBackTheSameWayAndIsOnlyForProbes(t *testing.T) {
 			if routers[via].IsNeighbour(probe.To) && len(walk(t, routers, probe, everybody))+len(walk(t, routers, missing, everybody)) != 2 {
 				t.Fatalf("%+v is for a neighbour of its via, but takes the path", probe)
 			}
-			if probe.Kind = wire.Retries; routers[via].Admits(holder, probe) {
+			if probe.Kind = wire.Proof; routers[via].Admits(holder, probe) {
 				t.Fatalf("%+v is admitted", probe)
 			}
 		}

@@ -269,5 +269,13 @@ func (s *Store) Spoilt() (epochs []uint64) {
 // Kept returns the number of kept entries.
 func (s *Store) Kept() int { return s.index.live }
 
+// KeptOn returns how many of those are on one shelf.
+func (s *Store) KeptOn(epoch uint64) int {
+	if sh := s.shelf(epoch); sh != nil {
+		return sh.kept
+	}
+	return 0
+}
+
 // Bytes returns the length of all the store's files.
 func (s *Store) Bytes() int64 { return s.bytes }

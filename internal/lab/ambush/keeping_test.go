@@ -3,13 +3,11 @@ package ambush
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/samber/lo"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -158,9 +156,6 @@ func TestNoTallyIsLowAfterAllKeepersHaveLostAReport(t *testing.T) {
 	}
 }
 
-// onlyStale is how wantAllToSign fails if members are missing, but none has signed too low a count.
-const onlyStale = `sign \[[1 ]*\], and not \[1 1 1.*by a majority: false`
-
 // No report is lost in these, so every member must soon sign again.
 func TestAllSignAgainWhereNoReportIsLost(t *testing.T) {
 	for name, play := range map[string]func(k *keeping){
@@ -211,9 +206,6 @@ func TestAllSignAgainWhereNoReportIsLost(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if strings.Contains(name, "wiped") && knownbug.OpenInStreams(t, "J210", onlyStale) {
-				return
-			}
 			k := newKeeping(t, 42)
 			play(k)
 			k.wantNoneLow(2, 1)
@@ -223,9 +215,6 @@ func TestAllSignAgainWhereNoReportIsLost(t *testing.T) {
 }
 
 func TestALossCostsOnlyItsOwnItemsAndOnlyForAWindow(t *testing.T) {
-	if knownbug.OpenInStreams(t, "J210", onlyStale) {
-		return
-	}
 	k := newKeeping(t, 42)
 	spared, lost := k.item(evidence.Claim), k.keepers(0, 1)
 	for len(lo.Intersect(k.firstCommittees(spared, 2), lost)) > 0 {
@@ -280,10 +269,8 @@ func TestARebootedKeeperDoesNotVouchForItself(t *testing.T) {
 	k.wantAllToSign(k.kept, 2)
 }
 
+// Nobody can know that the four saved nothing before their wipe: see TestKeepersThatWereDownDuringAWipeHideNoLoss.
 func TestEmptyDisksDoNotVouchForEachOther(t *testing.T) {
-	if knownbug.OpenInStreams(t, "J210", onlyStale) {
-		return
-	}
 	k := newKeeping(t, 7)
 	k.kill(0, 1, 2)
 	k.lose(3, 4, 5, 6)
@@ -292,6 +279,13 @@ func TestEmptyDisksDoNotVouchForEachOther(t *testing.T) {
 	k.wantNoneLow(10, 1)
 	k.restart(k.Roster.IDs()...)
 	k.wantNoneLow(2, 1)
+	for _, id := range k.Roster.IDs() {
+		if got, status := k.tally(id, k.kept, k.epoch()), k.status(id); got.Count != 1 || status.CatchingUp {
+			k.Fatalf("peer %d counts %d; catching up: %v", id, got.Count, status.CatchingUp)
+		}
+	}
+	k.save(k.kept, 3)
+	k.runEpochs(keptEpochs - 15)
 	k.wantAllToSign(k.kept, 1)
 }
 

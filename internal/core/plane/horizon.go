@@ -1,0 +1,49 @@
+package plane
+
+// Shelves outlast their window, so that a late report still meets those that came with it. This file says for how long.
+
+import (
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/rules"
+)
+
+// Expire drops the shelves that are over, given an epoch that has surely begun.
+func (p *Plane) Expire(surely uint64) {
+	first := p.horizon(surely)
+	if first <= p.oldest {
+		return
+	}
+	p.oldest = first
+	p.Shelves.Drop(first)
+	gone := func(t *table) bool { return t.epoch < first }
+	for _, tables := range []*[]*table{&p.tables, &p.loaded, &p.loading, &p.owing} {
+		*tables = slices.DeleteFunc(*tables, gone)
+	}
+}
+
+// horizon returns the first epoch to keep. The shelves before the window have a budget of the index. On a tight disk one goes each time.
+func (p *Plane) horizon(surely uint64) uint64 {
+	reach := p.seat.Rules.Reach()
+	first := rules.Before(surely, reach+rules.MaxLate)
+	window, _ := p.search(rules.Before(surely, reach+rules.Retain+1))
+	over := -lateReports
+	for _, t := range p.tables[:window] {
+		over += p.Shelves.KeptOn(t.epoch)
+	}
+	for i, t := range p.tables[:window] {
+		crowded := over > 0 || i == 0 && p.takes(tight)
+		if t.epoch >= first && (!crowded || p.isOwed(t)) {
+			break
+		}
+		first, over = max(first, t.epoch+1), over-p.Shelves.KeptOn(t.epoch)
+	}
+	return first
+}
+
+// isOwed says whether a shelf may have own reports that can still be saved. Their committees have horizons too, so the peer
+// gives up on those that have had all their tries, once it has been connected for an epoch.
+func (p *Plane) isOwed(t *table) bool {
+	refused := t.resting && p.now.Mono > p.cutAt+p.seat.EpochLength()
+	return !p.summed(t) || t.unsaved > 0 && !refused
+}
