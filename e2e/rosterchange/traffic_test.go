@@ -198,18 +198,25 @@ func (tr *mail) audit(m message, epoch uint64) {
 
 // awaitSaved checks that a report is saved while its holder still sends it, by a
 // majority of a committee of that epoch's own roster, and with a date in that epoch or the one before.
+// Where it is saved only once, the roster may be any that has been in force since that date.
 func (tr *mail) awaitSaved(p peer, fingerprint string, epoch uint64) {
 	deadline := tr.at(epoch+rules.Hold, 0.5)
 	report, err := p.api.Report(tr.Ctx, fingerprint, "", epoch)
 	version := tr.versionIn(epoch)
-	for (report.State == client.Pending || report.RosterVersion < version) && time.Now().Before(deadline) {
+	for (report.State == client.Pending || report.RosterVersion < version && !savesOnce) && time.Now().Before(deadline) {
 		time.Sleep(watchEvery)
 		report, err = p.api.Report(tr.Ctx, fingerprint, "", epoch)
+	}
+	savedIn := epoch
+	for in := report.ReportEpoch; savesOnce && in <= tr.epoch(); in++ {
+		if tr.versionIn(in) == report.RosterVersion {
+			savedIn, version = in, report.RosterVersion
+		}
 	}
 	signers := map[uint32]bool{}
 	stranger := slices.ContainsFunc(report.Receipts, func(r client.Receipt) bool {
 		signers[r.Member] = true
-		return !slices.Contains(report.Committee, r.Member) || !tr.peer(int(r.Member)).member(epoch)
+		return !slices.Contains(report.Committee, r.Member) || !tr.peer(int(r.Member)).member(savedIn)
 	})
 	timely := report.RosterVersion == version && (report.ReportEpoch == epoch || report.ReportEpoch == epoch-1)
 	saved := report.State == client.Saved && 2*len(signers) > len(report.Committee) && !stranger && timely

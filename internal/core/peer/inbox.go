@@ -29,8 +29,8 @@ func (in *incoming) offence() role.Offence {
 	o := role.Offence{Kind: in.Kind, Link: in.from.Link}
 	switch in.Kind {
 	case wire.Reports, wire.Retries, wire.Copies:
-		if in.Routed && !in.Detoured {
-			o.Carried, o.Origin, o.Path = true, in.Origin, uint16(in.Path)
+		if in.Routed && (!in.Detoured || in.Kind == wire.Retries) {
+			o = role.Forged(in.from.Link, in.Message)
 		}
 	case wire.Receipt, wire.Answer, wire.Head, wire.HeadVotes:
 		o.Carried, o.Origin = in.Routed, in.Origin
@@ -123,7 +123,7 @@ func (p *Peer) admits(in *incoming) bool {
 	case !in.Routed:
 	case t != nil && t.seated() && t.seat.Router.Admits(in.from.Link, in.Message):
 		in.from.Seat, in.unchecked = t.seat.Router.Lane(in.from.Link, in.Message), t.seat.Router.Unchecked(in.from.Link, in.Message)
-	case t != nil && !t.seated() && in.Kind == wire.Answer && in.To == p.self && in.Detoured && in.Via == in.from.Link: // See AskTally.
+	case t != nil && !t.seated() && in.Kind.In(wire.Answer, wire.Receipt) && in.To == p.self && in.Detoured && in.Via == in.from.Link: // It has left.
 		in.from.Seat = t.rules.Layout.PlaceOf(in.Origin).Seat
 	default:
 		return false

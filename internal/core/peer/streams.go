@@ -209,12 +209,14 @@ func queuedAs(m wire.Message) wire.Kind {
 func (p *Peer) dispatchCounting(in incoming) (work params.Work, honest bool) {
 	t := p.term(in.Version)
 	switch {
-	case t == nil || !t.seated():
+	case t == nil:
 		return 0, true
 	case in.Routed && in.To == p.self && in.Kind.In(plane.Ask, wire.Receipt, wire.Question, wire.Answer):
 		work, honest = p.plane.Take(p.now, in.from.Link, in.Message)
 		// A liar at any seat of a via's committee can send an answer through it in any member's name. A ban would close that via to them all.
-		return work, honest || in.Kind == wire.Answer && in.Detoured
+		return work, honest || in.Kind != plane.Ask && in.Detoured
+	case !t.seated():
+		return 0, true
 	}
 	return p.dispatchSeated(t, in)
 }
