@@ -27,6 +27,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [refusing-any-relay](refusing-any-relay.md) | how a full node refuses mail, in whatever order its relay sends it |
 | [late-proofs](late-proofs.md) | a committee proves what is unlisted, however late |
 | [streams](streams.md) | the counting plane that is to replace the present one: one store, cursors on links, and what it costs so far |
+| [where-the-time-goes](where-the-time-goes.md) | the main job, phase by phase, beside the limits of the hardware |
 | [vouching](vouching.md) | when a tally of that plane may say that it lacks nothing |
 | [event-time](event-time.md) | in the streams build, a report is true for ever, and a prover needs no debts |
 | [spares-with-no-window](spares-with-no-window.md) | how late reports meet where the window is one epoch; why not by a whole keeper |
