@@ -37,6 +37,13 @@ type ClearingBar struct {
 	AuthoritiesNeeded int `json:"authorities_needed"`
 }
 
+// ClearRequests are others' requests that have yet to clear their messages, and that this node has not joined.
+type ClearRequests struct {
+	ClearingBar
+	Open  int        `json:"open" doc:"How many there are, up to 2,000."`
+	First []Clearing `json:"first" doc:"The ten that have most askers."`
+}
+
 // Clearings answers GET /v1/clearings.
 type Clearings struct {
 	Standing

@@ -62,6 +62,8 @@ type Error struct {
 	Standing
 	Code    int // The HTTP status code.
 	Message string
+	// Finding is set if a node with no epoch scores a message by its site's own evidence.
+	Finding *Finding
 }
 
 func (e *Error) Error() string {
@@ -249,7 +251,7 @@ func refusal(code int, body []byte) *Error {
 	if json.Unmarshal(body, &failure) != nil || failure.Error == "" {
 		failure.Error = "the node gave no reason"
 	}
-	return &Error{Standing: failure.Standing, Code: code, Message: failure.Error}
+	return &Error{Standing: failure.Standing, Code: code, Message: failure.Error, Finding: failure.Finding}
 }
 
 // query encodes pairs of name and value, leaving out the empty values.

@@ -77,6 +77,7 @@ type Finding struct {
 	Whole       string  `json:"whole,omitempty" doc:"If it could become spam, how the key of its whole begins."`
 	AlsoClaimed bool    `json:"also_claimed,omitempty" doc:"It is spam by stamps, and claims list it now too."`
 	AgeSeconds  int64   `json:"age_s,omitempty" doc:"If it was listed earlier, how long ago the key was last counted."`
+	Local       bool    `json:"local,omitempty" doc:"The score rests on this site's own recipients or reports, and on no other relay. It has no count, and refuses no mail."`
 }
 
 // Marked says whether the message is taken for bulk, or for spam.
@@ -94,22 +95,27 @@ type Judgement struct {
 	Unreported string `json:"unreported,omitempty" doc:"Why a key was not reported as asked. The finding stands."`
 }
 
-// Mark is a message that was taken for bulk.
+// Mark is a message that was given a score.
 type Mark struct {
 	Finding
-	Number  uint64    `json:"number" doc:"Marks are numbered from 1 since the node started."`
-	At      time.Time `json:"at"`
-	From    string    `json:"from"`
-	Aligned bool      `json:"aligned"`
-	Subject string    `json:"subject"`
-	Entry   string    `json:"entry,omitempty" doc:"The line of the allow list that would allow its sender, if any can."`
-	Allowed bool      `json:"allowed" doc:"The allow list now has its sender."`
+	Delivery
+	Number     uint64    `json:"number" doc:"Marks are numbered from 1 at each start of the node. A message that was only hinted at has 0."`
+	At         time.Time `json:"at"`
+	From       string    `json:"from"`
+	Aligned    bool      `json:"aligned"`
+	Subject    string    `json:"subject"`
+	Entry      string    `json:"entry,omitempty" doc:"The line of the allow list that would allow its sender, if any can."`
+	Allowed    bool      `json:"allowed" doc:"The allow list now has its sender."`
+	Recipients []string  `json:"recipients,omitempty" doc:"The first hundred, if the filter named them."`
+	Match      Match     `json:"match" doc:"What its fingerprint is made of."`
+	Why        string    `json:"why,omitempty" doc:"The reason for its score, in a sentence."`
 }
 
-// Marks answers GET /v1/mail/marks.
+// Marks answers GET /v1/mail/marks and GET /v1/mail/scored.
 type Marks struct {
 	Standing
 	Marks []Mark `json:"marks" doc:"The latest, newest first."`
+	More  bool   `json:"more,omitempty" doc:"There are earlier ones."`
 }
 
 // Allowance is the body of POST /v1/mail/allow.

@@ -13,6 +13,7 @@ const Taken = "taken"
 
 // SpamReport is the body of POST /v1/mail/spam: a message that a user, a trap or a filter has called spam.
 type SpamReport struct {
+	Reporter
 	Message   Message  `json:"message"`
 	Unchecked bool     `json:"unchecked,omitempty" doc:"The DNS kept a signature from being checked. If the author's domain is known, the answer is 503."`
 	Stamps    []Key    `json:"stamps,omitempty" doc:"A gateway's, for each key that a relay with no stock would report."`
@@ -24,6 +25,7 @@ type SpamReceipt struct {
 	Standing
 	Status    string `json:"status" enum:"taken,known,allowed,uncounted" doc:"Nothing is reported of mail that is from a known sender, is allowed, or has no keys."`
 	Keys      []Hex  `json:"keys,omitempty" doc:"Those that were reported."`
+	Local     bool   `json:"local,omitempty" doc:"The node is alone or a follower, so the report counts only at this site."`
 	Unstamped string `json:"unstamped,omitempty" doc:"Why a stamp was refused. Its key then counts only as a claim."`
 }
 

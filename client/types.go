@@ -24,7 +24,8 @@ type Standing struct {
 // Failure is the body of an answer whose code is not 2xx.
 type Failure struct {
 	Standing
-	Error string `json:"error" doc:"What is wrong."`
+	Error   string   `json:"error" doc:"What is wrong."`
+	Finding *Finding `json:"finding,omitempty" doc:"What the site's own evidence says of a message, if that gives a score while the node has no epoch."`
 }
 
 // The values of [Verdict.Status].
@@ -230,9 +231,11 @@ type Status struct {
 	Cause          *Trouble          `json:"cause,omitempty" doc:"For a stale node, what brought that about. A disk that hangs is named even before."`
 	NotCounted     *Trouble          `json:"not_counted,omitempty" doc:"Why the node's mail is not being counted, if it is not."`
 	Warnings       []Trouble         `json:"warnings,omitempty" doc:"What may stop the node or its network."`
+	ClearRequests  *ClearRequests    `json:"clear_requests,omitempty" doc:"What other operators ask to clear, if anything."`
 	Release        string            `json:"release,omitempty" doc:"The program's version."`
 	Protocol       int               `json:"protocol" doc:"The newest protocol version that it speaks."`
 	Protocols      []Speakers        `json:"protocols,omitempty" doc:"Its neighbours, by protocol version."`
+	Alone          bool              `json:"alone,omitempty" doc:"The node has no network, and scores by its site's own evidence. It stays in epoch 1."`
 	Follower       bool              `json:"follower,omitempty" doc:"The node is not a member. Its neighbours are the members that it takes the list from."`
 	Followers      int               `json:"followers" doc:"How many followers it is serving."`
 	Address        string            `json:"address,omitempty" doc:"A member's address on the roster."`

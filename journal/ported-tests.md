@@ -435,3 +435,11 @@ The sections above admit most of what is easier. These are what a client would l
 
 No test that passed in the default build was marked there, and no seed changed but through the write-off's flag. The new tests of Y110, F7 and X7, and Y64's old one, fail on the commit before their fix.
 The milter's two refusing cases had a server that it had not met at 546f15f5 too. With one that it has met, both commits accept those messages. Every other change is as strict, or stricter.
+
+## A site's own evidence
+
+| test | change | as strict? |
+|---|---|---|
+| `judge.TestMarksAreFewAndSafeToShow` | It reads the latest hundred marks from the history on disk, since the list in memory is gone | Yes: the same assertions |
+| `cli.TestAFollowerCanJoin`, `TestARunningFollowerBecomesTheMemberThatJoined` | Their shared body also serves a node that was alone | Yes: their steps are unchanged |
+| `scan`'s tests of spam reports | They pass a reporter | Yes: only the call differs |

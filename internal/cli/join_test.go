@@ -3,7 +3,9 @@ package cli
 import (
 	"bufio"
 	"context"
+	"io"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,12 +19,16 @@ import (
 
 // The guide puts a follower's service and a member's in the same folder. So a follower
 // that is later invited runs `join` on the folder that `follow` made.
-func TestAFollowerCanJoin(t *testing.T) { joinAsAFollower(t, false) }
+func TestAFollowerCanJoin(t *testing.T) { joinLater(t, false, false) }
 
 // The guide's next command does nothing to a service that is running.
-func TestARunningFollowerBecomesTheMemberThatJoined(t *testing.T) { joinAsAFollower(t, true) }
+func TestARunningFollowerBecomesTheMemberThatJoined(t *testing.T) { joinLater(t, true, false) }
 
-func joinAsAFollower(t *testing.T, keepRunning bool) {
+func TestARunningNodeThatIsAloneJoinsAndKeepsItsReports(t *testing.T) { joinLater(t, true, true) }
+
+const phish = "Subject: Locked\n\nwe have locked your account, and you must sign in at once to have it opened again\n"
+
+func joinLater(t *testing.T, keepRunning, alone bool) {
 	dir := t.TempDir()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -91,13 +97,24 @@ func joinAsAFollower(t *testing.T, keepRunning bool) {
 	})
 
 	// "Follow a network": run that once, and stop it when it has started.
-	stop := start("follow", "--dir", "node", "--api", free(), member)
+	begin := []string{"follow", "--dir", "node", "--api", free(), member}
+	if alone {
+		begin = []string{"setup", "--alone", "--dir", "node", "--api", free(), "--listen", free(), "--scan", free()}
+	}
+	stop := start(begin...)
 	await("the follower's folder", func() bool {
 		_, err := home.ReadConfig(filepath.Join(dir, "node"))
 		return err == nil
 	})
 	if !keepRunning {
 		stop()
+	}
+	if alone {
+		if err := os.WriteFile(filepath.Join(dir, "phish.eml"), []byte(phish), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		run("status", "--dir", "node", "--wait", "1m")
+		run("report", "--spam", "--dir", "node", "phish.eml")
 	}
 
 	// "Join a network".
@@ -111,6 +128,18 @@ func joinAsAFollower(t *testing.T, keepRunning bool) {
 		_, err := os.Stat(filepath.Join(dir, "node", "unused"))
 		return !keepRunning || err != nil
 	})
+	if alone { // Its network has too few members for an epoch.
+		await("its report to score", func() bool {
+			status, _ := command("status", "--dir", "node").Output()
+			scanned, err := http.Post("http://"+begin[len(begin)-1]+"/scan", "", strings.NewReader(phish))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer scanned.Body.Close()
+			line, _ := io.ReadAll(scanned.Body)
+			return strings.Contains(string(status), "Peer:") && strings.HasPrefix(string(line), "spam; score=4; evidence=local")
+		})
+	}
 }
 
 // Founders give their commands when it suits them, so one may give `join` before any authority runs.

@@ -166,13 +166,14 @@ func (o keygenOptions) generate(out io.Writer) (c card.Card, err error) {
 }
 
 // settleNode writes a new peer's settings, unless the folder has some. A follower's become a member's.
+// A node that is alone stays so, until its network has been founded.
 func (o keygenOptions) settleNode(out io.Writer) error {
 	o.config.Listen = cmp.Or(o.config.Listen, everyInterface(o.address))
 	kept, err := home.ReadConfig(o.dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return home.WriteConfig(o.dir, o.config)
 	}
-	if err == nil && kept.Follower {
+	if err == nil && (kept.Follower || kept.Alone) {
 		kept.Follower, kept.Listen = false, o.config.Listen
 		err = home.WriteConfig(o.dir, kept)
 	}

@@ -34,7 +34,12 @@ const (
 	milterIdleConnections = 100
 	// milterMemoryBytes has the collector keep up with a stream of huge messages.
 	milterMemoryBytes = 384 << 20
+	// milterTimeout is how long a message waits for the node, unless the operator says otherwise.
+	milterTimeout = 2 * time.Second
 )
+
+// headerOnly refuses no mail.
+var headerOnly = milter.Config{Action: milter.Header, ClaimAction: milter.Header}
 
 type milterOptions struct {
 	api                                     endpoint
@@ -98,7 +103,7 @@ With --scan it does the same for Exim, Rspamd and SpamAssassin, over HTTP.`,
 	// Set them once you trust what the members report. See journal/spam-reports.md.
 	flags.TextVar(&o.config.Action, "action", milter.Header, "the `action` on mail that is listed as spam by stamps: header, defer or reject")
 	flags.TextVar(&o.config.ClaimAction, "claim-action", milter.Header, "the `action` on mail that is listed as spam by claims")
-	flags.DurationVar(&o.timeout, "timeout", 2*time.Second, "how long a message waits for the node")
+	flags.DurationVar(&o.timeout, "timeout", milterTimeout, "how long a message waits for the node")
 	// Stamping makes this relay's mail count in a network of stamps; its cost was not measured by itself. It is off because it
 	// needs a source key that the roster names. Turn it on at a gateway. See journal/bugs/claims-were-the-default.md.
 	flags.StringVar(&o.source, "source", "", "stamp deliveries with the source key in this `folder`")

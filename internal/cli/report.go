@@ -11,11 +11,13 @@ import (
 	"os"
 	"strings"
 
+	"github.com/samber/lo"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
+	"tallyfold.org/tallyfold/internal/mail/scan"
 	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/program"
 )
@@ -26,24 +28,32 @@ type spamReporter func(context.Context, io.Reader) (string, error)
 func newReport() *cobra.Command {
 	o := milterOptions{timeout: askTimeout}
 	cmd := &cobra.Command{
-		Use:   "report --spam [FILE...]",
-		Short: "Report mail that a user, a trap or a filter has called spam",
+		Use:   "report {--spam | --undo} [FILE...]",
+		Short: "Report mail that a user, a trap or a filter has called spam, or take that back",
 		Long: `Report messages as spam. Each FILE, or else standard input, is a message or an mbox.
 
-Such reports are counted apart from sightings, and a relay counts once however often it reports.
+At this site your report marks further copies at once. With --user it is only that user's, and marks them once a second has agreed.
+
+In a network a relay counts once however often it reports, and reports are counted apart from sightings.
 They include the keys of a message's subject, reply address, links and files. Whoever guesses
 one of those can learn that this relay had it, so report no wanted mail.
 
 A line for each message says "taken" once its report is on the node's disk. Nothing is reported
 of mail that is "known", "allowed" or "uncounted". The exit code is 1 for bad input, and 75 if the report was not taken.
 
-When a mail server delivers to it, as $RECIPIENT shows, standard input is one message, and the code is never 1.`,
+--undo withdraws all of this site's reports of a message, or with --user that user's. In place of a FILE it takes
+a fingerprint, and then withdraws every report that has it. A network keeps what it was told.
+
+When a mail server delivers to it, as $RECIPIENT shows, standard input is one message for a trap, and the code is never 1.`,
 		Example: `  tallyfold report --spam --dir node offer.eml
-  tallyfold report --spam --scan 127.0.0.1:7403 ~/Maildir/.Junk/cur/*`,
+  tallyfold report --spam --scan 127.0.0.1:7403 ~/Maildir/.Junk/cur/*
+  tallyfold report --undo newsletter.eml`,
 	}
 	apiFlag(cmd, &o.api)
 	flags := cmd.Flags()
-	spam := flags.Bool("spam", false, "say that the messages are spam (required)")
+	spam := flags.Bool("spam", false, "say that the messages are spam")
+	undo := flags.Bool("undo", false, "take that back")
+	user := flags.String("user", "", "speak for the user with this login `name`, and not as the operator")
 	flags.StringVar(&o.dir, "dir", "", "use the node that runs in this `folder`")
 	flags.StringVar(&o.source, "source", "", "stamp the reports with the source key in this `folder`")
 	flags.StringVar(&o.resolver, "resolver", "", "ask the DNS server at this `address` for DKIM keys (default: the system's)")
@@ -52,20 +62,29 @@ When a mail server delivers to it, as $RECIPIENT shows, standard input is one me
 		cmd.MarkFlagsMutuallyExclusive("scan", flag)
 	}
 	cmd.MarkFlagsMutuallyExclusive("api", "dir")
+	cmd.MarkFlagsMutuallyExclusive("spam", "undo")
 	cmd.RunE = func(cmd *cobra.Command, files []string) error {
-		if !*spam {
-			return errors.New("say what the mail is: `tallyfold report --spam FILE`")
+		if !*spam && !*undo {
+			return errors.New("say what the mail is: `tallyfold report --spam FILE`, or `--undo` if it is not")
 		}
-		report, err := o.newSpamReporter()
-		switch delivery := len(files) == 0 && os.Getenv("RECIPIENT") != ""; { // Mail servers set it for a command that they deliver to.
+		delivery := len(files) == 0 && !*undo && os.Getenv("RECIPIENT") != "" // Mail servers set it for a command that they deliver to.
+		by := client.Reporter{By: lo.Ternary(delivery, client.ByTrap, client.ByOperator)}
+		if cmd.Flags().Changed("user") {
+			by = client.Reporter{By: client.ByUser, User: *user}
+		}
+		if *undo {
+			return o.withdrawAll(cmd, files, by)
+		}
+		switch report, err := o.newSpamReporter(by, false); {
 		case err != nil && delivery:
 			return fmt.Errorf("%w; %w", err, program.ErrTemporary)
 		case err != nil:
 			return err
 		case delivery:
 			return reportDelivery(cmd, report)
+		default:
+			return reportAll(cmd, files, report, true)
 		}
-		return reportAll(cmd, files, report)
 	}
 	return cmd
 }
@@ -85,7 +104,7 @@ func reportDelivery(cmd *cobra.Command, report spamReporter) error {
 }
 
 // reportAll prints the messages' lines in order, up to the first that fails.
-func reportAll(cmd *cobra.Command, files []string, report spamReporter) error {
+func reportAll(cmd *cobra.Command, files []string, report spamReporter, skipDeleted bool) error {
 	const atOnce = 8 // They share the node's wait for its disk. So many of the largest fit in a scanner's memory.
 	sending, stopped := errgroup.WithContext(cmd.Context())
 	sending.SetLimit(atOnce)
@@ -96,7 +115,7 @@ func reportAll(cmd *cobra.Command, files []string, report spamReporter) error {
 		last = done
 		sending.Go(func() (err error) {
 			line := "deleted" // It may have been moved back to the inbox.
-			if !m.Deleted() {
+			if !skipDeleted || !m.Deleted() {
 				line, err = report(cmd.Context(), bytes.NewReader(m.Raw))
 			}
 			if err = cmp.Or(<-before, notTaken(m, err)); err == nil {
@@ -127,7 +146,7 @@ type untilMended struct{ error }
 
 func (untilMended) Is(target error) bool { return target == program.ErrTemporary }
 
-// eachMessage takes no folder, since a Maildir keeps the inbox and the junk together, and a report cannot be taken back.
+// eachMessage takes no folder, since a Maildir keeps the inbox and the junk together, and a network keeps every report.
 func eachMessage(in io.Reader, files []string, visit func(mailbox.Message) error) error {
 	if len(files) == 0 {
 		return mailbox.Split(in, "standard input", visit)
@@ -151,23 +170,26 @@ func eachMessage(in io.Reader, files []string, visit func(mailbox.Message) error
 	return nil
 }
 
-func (o milterOptions) newSpamReporter() (spamReporter, error) {
+func (o milterOptions) newSpamReporter(by client.Reporter, undo bool) (spamReporter, error) {
 	if o.scanPort == "" {
 		scanner, err := o.newScanner()
 		if err != nil {
 			return nil, err
 		}
-		return scanner.ReportSpam, errors.Join(scanner.RecallNetworks(), scanner.RecallServers())
+		send := lo.Ternary(undo, scanner.Withdraw, scanner.ReportSpam)
+		report := func(ctx context.Context, message io.Reader) (string, error) { return send(ctx, message, by) }
+		return report, errors.Join(scanner.RecallNetworks(), scanner.RecallServers())
 	}
 	if err := access.CheckAddress(o.scanPort); err != nil {
 		return nil, fmt.Errorf("--scan: %w", err)
 	}
 	direct := &http.Client{Timeout: askTimeout, Transport: &http.Transport{}} // No proxy may see the mail.
 	return func(ctx context.Context, message io.Reader) (string, error) {
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+o.scanPort+"/spam", message)
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+o.scanPort+lo.Ternary(undo, "/not-spam", "/spam"), message)
 		if err != nil {
 			return "", err
 		}
+		request.Header.Set(scan.ReporterHeader, by.By+" "+by.User)
 		answer, err := direct.Do(request)
 		if err != nil {
 			return "", fmt.Errorf("%w; see that `tallyfold milter --scan %s` runs", err, o.scanPort)

@@ -16,6 +16,7 @@ func Main() int { return program.Run("tallyfold", Purpose, Commands()...) }
 // Commands returns all of tallyfold's.
 func Commands() []*cobra.Command {
 	commands := []*cobra.Command{
+		newSetup(),
 		newKeygen(),
 		newInit(),
 		newInstall(),
@@ -28,7 +29,9 @@ func Commands() []*cobra.Command {
 		newFollow(),
 		newMilter(),
 		newSenders(),
+		newAllow(),
 		newReport(),
+		newWhy(),
 		newFingerprint(),
 		newReplay(),
 		newObserve(),

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/samber/lo"
 	"github.com/spf13/cobra"
 
 	"tallyfold.org/tallyfold/client"
@@ -84,6 +85,10 @@ func followArgument(s client.Status) string {
 }
 
 func showStatus(w io.Writer, s client.Status) {
+	if s.Alone {
+		showAlone(w, s)
+		return
+	}
 	switch {
 	case s.Epoch == 0:
 		fmt.Fprintf(w, "State:\tno epoch yet (%s)\n", s.Why)
@@ -121,9 +126,8 @@ func showStatus(w io.Writer, s client.Status) {
 	if s.Address != "" {
 		fmt.Fprintf(w, "Followers:\t%d; to start one: tallyfold follow %s\n", s.Followers, followArgument(s))
 	}
-	for _, warning := range s.Warnings {
-		fmt.Fprintf(w, "Warning:\t%s; %s\n", warning.Found, warning.Fix)
-	}
+	showClearRequests(w, s)
+	showWarnings(w, s)
 	if s.LogDamaged {
 		fmt.Fprintln(w, "Warning:\tits log was found damaged; check the disk")
 	}
@@ -133,4 +137,30 @@ func showStatus(w io.Writer, s client.Status) {
 	if s.DiskError != "" {
 		fmt.Fprintf(w, "Error:\t%s; free some space and restart it\n", s.DiskError)
 	}
+}
+
+func showClearRequests(w io.Writer, s client.Status) {
+	asked := s.ClearRequests
+	if asked == nil {
+		return
+	}
+	lines := []string{fmt.Sprintf("other operators ask for %d", asked.Open) + lo.Ternary(s.Follower, "", "; to join one: tallyfold clear FINGERPRINT")}
+	for _, c := range asked.First {
+		lines = append(lines, fmt.Sprintf("%s, by %d of %d members and %d of %d authorities%s",
+			c.Fingerprint, c.Members, asked.MembersNeeded, c.Authorities, asked.AuthoritiesNeeded, quoted(": ", c.Reason)))
+	}
+	showLines(w, "To clear", lines...)
+}
+
+func showWarnings(w io.Writer, s client.Status) {
+	for _, warning := range s.Warnings {
+		fmt.Fprintf(w, "Warning:\t%s; %s\n", warning.Found, warning.Fix)
+	}
+}
+
+func showAlone(w io.Writer, s client.Status) {
+	fmt.Fprintln(w, "State:\talone; it scores mail by this site's own recipients and reports")
+	fmt.Fprintf(w, "Mail:\t%d checked since the start, %d marked, %d hinted at, %d reported as spam\n",
+		s.Counters["mail_checked"], s.Counters["mail_marked"], s.Counters["mail_hinted"], s.Counters["mail_spam_reports"])
+	showWarnings(w, s)
 }

@@ -4,7 +4,6 @@ package node
 
 import (
 	"context"
-	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -13,10 +12,6 @@ import (
 
 	"github.com/samber/lo"
 
-	"tallyfold.org/tallyfold/internal/mail/allow"
-	"tallyfold.org/tallyfold/internal/mail/copies"
-	"tallyfold.org/tallyfold/internal/mail/judge"
-	"tallyfold.org/tallyfold/internal/mail/known"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/node/api"
@@ -25,14 +20,11 @@ import (
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
-// saveSendersEvery bounds what a crash loses of what was learnt. An operator's edits are saved at once.
-const saveSendersEvery = time.Minute
-
-func openLocal(h *home.Home, allowed *allow.File) (api.Local, error) {
-	senders, err := known.Open(filepath.Join(h.Dir, known.FileName))
+func openLocal(ctx context.Context, h *home.Home, opts *Options) (api.Local, error) {
+	mail, err := openMail(ctx, h, opts)
 	return api.Local{
 		Past:  remember.New(filepath.Join(h.DataDir(), "remembered"), remember.DefaultBudgetBytes),
-		Mail:  &judge.Judge{Allowed: allowed, Senders: senders, Copies: copies.New(filepath.Join(h.DataDir(), "copies.v1"))},
+		Mail:  mail,
 		Ports: h.Config.PortNames(),
 		Pyzor: h.Config.Pyzor.Listen != "",
 
@@ -68,15 +60,8 @@ func (n *node) startLocal(ctx context.Context, running *sync.WaitGroup) {
 	running.Go(func() { follow(ctx) })
 	running.Go(func() { fetch(ctx) })
 	running.Go(func() { n.local.Pleas.Keep(ctx) })
-	running.Go(func() { keepSaving(ctx, n.local.Mail.Senders.Save, n.log) })
 	running.Go(func() { n.local.Past.KeepNames(ctx, n.log) })
-	running.Go(func() { n.local.Mail.Copies.Run(ctx, n.log) })
-
-	stock, stockFile := &n.local.Mail.Stock, filepath.Join(n.home.DataDir(), "stock.v1")
-	if err := stock.Load(stockFile); err != nil {
-		n.log.Warn("the traits of trusted mail could not be read, and will be learnt anew", "error", err)
-	}
-	running.Go(func() { keepSaving(ctx, func() error { return stock.Save(stockFile) }, n.log) })
+	keepMail(ctx, running, n.local.Mail, n.home, n.log)
 }
 
 // savePast first waits for a random time. An epoch expires everywhere at once, and so would nodes that share a disk all write their files.
@@ -148,16 +133,4 @@ func (n *node) unansweringMembers() []roster.ID {
 		_, failed := n.unanswering.Load(id)
 		return !failed
 	})
-}
-
-func keepSaving(ctx context.Context, save func() error, log *slog.Logger) {
-	for ctx.Err() == nil {
-		select {
-		case <-time.After(saveSendersEvery):
-		case <-ctx.Done():
-		}
-		if err := save(); err != nil {
-			log.Warn("what was learnt of senders and their mail will be lost at a restart; free some space", "error", err)
-		}
-	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"log/slog"
 	"net"
 	"os"
 	"time"
@@ -10,7 +11,7 @@ import (
 const notifyTimeout = time.Second
 
 // notifyReady tells systemd that the service is up, if systemd started it. See sd_notify(3).
-func (n *node) notifyReady() {
+func notifyReady(log *slog.Logger) {
 	socket := os.Getenv("NOTIFY_SOCKET")
 	if socket == "" {
 		return
@@ -22,6 +23,6 @@ func (n *node) notifyReady() {
 		_, err = conn.Write([]byte("READY=1"))
 	}
 	if err != nil {
-		n.log.Warn("could not notify systemd", "error", err)
+		log.Warn("could not notify systemd", "error", err)
 	}
 }

@@ -3,9 +3,9 @@
 // In order: mail from a known sender is neither reported nor looked up. All other mail is
 // reported: a familiar sender's under keys of its own. It is then marked if its copy key is listed or remembered,
 // unless it is signed or spared, or the allow list has it. A listing of its traits only hints.
-// Reports of spam are counted under other keys, and outweigh sightings.
+// Reports of spam are counted under other keys, and outweigh sightings. The site's own evidence is weighed beside the network's.
 //
-// Senders and subjects are kept only for the latest marks, and only in memory.
+// Senders and subjects are kept only of mail that has a score, and only for a week.
 package judge
 
 import (
@@ -15,10 +15,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/mail/copies"
+	"tallyfold.org/tallyfold/internal/mail/history"
 	"tallyfold.org/tallyfold/internal/mail/known"
+	"tallyfold.org/tallyfold/internal/mail/onsite"
 	"tallyfold.org/tallyfold/internal/mail/stock"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -52,7 +56,10 @@ type Judge struct {
 	Senders *known.File
 	Stock   stock.Stock
 	Copies  *copies.Log
-	record  record
+	History history.Log
+	// Site is nil if only the network's evidence is to count.
+	Site   *onsite.Evidence
+	record record
 }
 
 // Judge reports a message, and finds out whether it is bulk. The finding stands even
@@ -72,20 +79,38 @@ func (j *Judge) Judge(n Network, m client.Message, now time.Time) (f client.Find
 		}
 		add := j.Copies.Begin()
 		defer func() { add(copyOf(m, slices.Concat(plan.Marks, spam.Marks, spam.outline), asDelivered(m, f), now)) }()
-		n.Read(func() { f = find(n, plan, spam, m.Named) })
+		j.countCopy(m, plan.Report, now)
+		f = j.weigh(n, plan, spam, m.Named, now)
 		if plan.Trusted && f.Score == 0 && f.Status != client.Stale {
 			j.Stock.Learn(m.Traits, now)
 		}
-		m.Keys = slices.Concat(m.Keys, asKeys(spam.Own))
-		if f.Score > 0 {
-			m.Keys = slices.Concat(m.Keys, hintKeys(plan, spam))
-		}
+		f = j.unlessAllowed(m, plan, spam, f)
 	}
-	if kind, ok := j.Allowed.List().Match(m); ok && f.Status != client.Known {
-		f = client.Finding{Status: client.Allowed, Reason: kind, Scheme: f.Scheme, Fingerprint: f.Fingerprint}
-	}
-	j.record.add(m, asDelivered(m, f), now)
+	j.note(m, asDelivered(m, f), now)
 	return f, unreported
+}
+
+func (j *Judge) unlessAllowed(m client.Message, plan Plan, spam SpamPlan, f client.Finding) client.Finding {
+	m.Keys = slices.Concat(m.Keys, asKeys(spam.Own))
+	if f.Score > 0 {
+		m.Keys = slices.Concat(m.Keys, hintKeys(plan, spam))
+	}
+	if kind, ok := j.Allowed.List().Match(m); ok {
+		return client.Finding{Status: client.Allowed, Reason: kind, Scheme: f.Scheme, Fingerprint: f.Fingerprint}
+	}
+	return f
+}
+
+// Forecast returns what a message would get now, and all the keys that could give it a score. It changes nothing.
+func (j *Judge) Forecast(n Network, m client.Message, now time.Time) (client.Finding, []client.Match) {
+	domain, keys := m.From[strings.LastIndexByte(m.From, '@')+1:], lo.Values(j.matchesOf(m))
+	slices.SortFunc(keys, func(a, b client.Match) int { return strings.Compare(a.Fingerprint, b.Fingerprint) })
+	if m.Aligned && j.Senders.Knows(domain, now) {
+		return client.Finding{Status: client.Known}, keys
+	}
+	familiar := m.Aligned && j.Senders.Familiar(domain, now)
+	plan, spam := PlanFor(m, familiar, &j.Stock), SpamPlanFor(m, familiar, &j.Stock)
+	return j.unlessAllowed(m, plan, spam, j.weigh(n, plan, spam, m.Named, now)), keys
 }
 
 // hintKeys are matched with the allow list, since the operator may have allowed any key that a header has shown.

@@ -12,6 +12,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/allow"
+	"tallyfold.org/tallyfold/internal/mail/history"
 	"tallyfold.org/tallyfold/internal/mail/known"
 )
 
@@ -182,16 +183,22 @@ func TestAFamiliarSenderIsCountedApartFromItsClones(t *testing.T) {
 }
 
 func TestMarksAreFewAndSafeToShow(t *testing.T) {
+	const maxMarks = 100
 	j, m := newJudge(t), from("x@shop.example", false, nil)
+	j.History = history.New(t.TempDir())
+	latest := func() []client.Mark {
+		marks, _, _ := j.Scored(history.Query{Limit: maxMarks, OnlyMarks: true}, time.Now())
+		return marks
+	}
 	m.Subject = "\x1b[2J\u202e" + strings.Repeat("é", 1000)
 	for range maxMarks + 1 {
 		j.Judge(&fakeNetwork{schemes: "claim", listed: "claim:a"}, m, time.Now())
 	}
-	marks := j.Marks()
+	marks := latest()
 	if len(marks) != maxMarks || marks[0].Number != maxMarks+1 || marks[0].Subject != " [2J "+strings.Repeat("é", maxShownRunes-5) || marks[0].Allowed {
 		t.Fatalf("%d marks, the newest %+v", len(marks), marks[0])
 	}
-	if err := j.Allowed.Add(marks[0].Entry); err != nil || !j.Marks()[0].Allowed {
+	if err := j.Allowed.Add(marks[0].Entry); err != nil || !latest()[0].Allowed {
 		t.Errorf("%q does not allow its sender: %v", marks[0].Entry, err)
 	}
 }

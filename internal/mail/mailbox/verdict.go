@@ -3,6 +3,8 @@ package mailbox
 // This file reads what a relay said of a message when it came.
 
 import (
+	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/emersion/go-message/textproto"
@@ -11,7 +13,10 @@ import (
 )
 
 // Verdict is what the value of an X-Tallyfold field says.
-type Verdict struct{ Status, Reason, Signer, Whole, Fingerprint string }
+type Verdict struct {
+	Status, Reason, Signer, Whole, Fingerprint string
+	Scheme, Score, Count, AgeSeconds, Evidence string
+}
 
 // ReadVerdict takes such a value, which may have been folded.
 func ReadVerdict(value string) Verdict {
@@ -21,7 +26,24 @@ func ReadVerdict(value string) Verdict {
 		name, value, _ := strings.Cut(part, "=")
 		named[name] = value
 	}
-	return Verdict{Status: parts[0], Reason: named["reason"], Signer: named["signer"], Whole: named["whole"], Fingerprint: named["fingerprint"]}
+	return Verdict{
+		Status: parts[0], Reason: named["reason"], Signer: named["signer"], Whole: named["whole"], Fingerprint: named["fingerprint"],
+		Scheme: named["scheme"], Score: named["score"], Count: named["count"], AgeSeconds: named["age_s"], Evidence: named["evidence"],
+	}
+}
+
+// ours has the form of each word that a relay writes. A stranger's may have anything.
+var ours = regexp.MustCompile(`^[a-z_0-9]{0,128}$`)
+
+// Finding returns what the node had found. A number that is absent or malformed is 0, and such a word is empty.
+func (v Verdict) Finding() client.Finding {
+	f := client.Finding{Status: ours.FindString(v.Status), Scheme: ours.FindString(v.Scheme), Local: v.Evidence == "local"}
+	f.Fingerprint = ours.FindString(v.Fingerprint)
+	score, _ := strconv.Atoi(v.Score)
+	f.Score = float64(score)
+	f.Count, _ = strconv.Atoi(v.Count)
+	f.AgeSeconds, _ = strconv.ParseInt(v.AgeSeconds, 10, 64)
+	return f
 }
 
 // Read says whether the message was read then, so that its lack of a signer means something.

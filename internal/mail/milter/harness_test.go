@@ -152,3 +152,7 @@ func (*fakeNode) ReportSpam(context.Context, client.SpamReport) (client.SpamRece
 func listedAsSpam(scheme string) *fakeNode {
 	return &fakeNode{finding: client.Finding{Status: client.Spam, Scheme: scheme, Count: 4}}
 }
+
+func (*fakeNode) Withdraw(context.Context, client.Withdrawal) (client.Withdrawn, error) {
+	return client.Withdrawn{}, nil
+}

@@ -27,3 +27,7 @@ func TestTheNodeIsToldOnlyOfAcceptedMailThatWasAligned(t *testing.T) {
 		}
 	}
 }
+
+func (*learner) Withdraw(context.Context, client.Withdrawal) (client.Withdrawn, error) {
+	return client.Withdrawn{}, nil
+}

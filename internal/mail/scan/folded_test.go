@@ -29,7 +29,7 @@ func TestACopyThatWasFoldedInANumberIsReportedAsItCame(t *testing.T) {
 	scored := fmt.Sprintf("not_popular; fingerprint=%x", []byte(came.Keys[0].Fingerprint))
 	for verdict, forms := range map[string]int{"unavailable": 2, scored: 2, fmt.Sprintf("%s; whole=%.4x", scored, whole): 1} {
 		node := &notingNode{}
-		_, err := New(configFor(node)).ReportSpam(t.Context(), strings.NewReader("X-Tallyfold: "+verdict+"\n"+start+"\n 07503684 today\n"))
+		_, err := New(configFor(node)).ReportSpam(t.Context(), strings.NewReader("X-Tallyfold: "+verdict+"\n"+start+"\n 07503684 today\n"), client.Reporter{})
 		if err != nil || len(node.wholes) != forms || !slices.Contains(node.wholes, string(came.Whole)) {
 			t.Errorf("%s: %x were reported for %x (%v)", verdict, node.wholes, []byte(came.Whole), err)
 		}
@@ -41,7 +41,7 @@ func TestAReportSaysThatItsCopyWasChangedAfterTheScan(t *testing.T) {
 	whole, _ := fingerprint.SpamKeys(came)
 	for added, changed := range map[string]bool{"": false, "Reply-To: woie@mx.relay.example\r\n": true} {
 		saved := fmt.Sprintf("X-Tallyfold: not_popular; whole=%.4x\r\n%s%s", whole, added, plain)
-		if got, err := New(configFor(&trustingNode{})).ReportSpam(t.Context(), strings.NewReader(saved)); strings.Contains(got, "; copy=changed") != changed {
+		if got, err := New(configFor(&trustingNode{})).ReportSpam(t.Context(), strings.NewReader(saved), client.Reporter{}); strings.Contains(got, "; copy=changed") != changed {
 			t.Errorf("with %q: %q, %v", added, got, err)
 		}
 	}

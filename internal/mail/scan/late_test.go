@@ -98,7 +98,7 @@ func (n *absentNode) ReportSpam(context.Context, client.SpamReport) (client.Spam
 func TestAFiltersReportOutlastsARestartOfTheNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New(configFor(&absentNode{backAt: time.Now().Add(10 * time.Second)}))
-		if _, err := s.reportSpam(t.Context(), strings.NewReader(plain), http.Header{"Client-Ip": {"192.0.2.7"}}); err != nil {
+		if _, err := s.reportSpam(t.Context(), strings.NewReader(plain), client.Reporter{}, http.Header{"Client-Ip": {"192.0.2.7"}}); err != nil {
 			t.Error(err)
 		}
 	})

@@ -38,13 +38,15 @@ const (
 // POST /scan takes a whole message. The request's Client-IP header may give the address that delivered
 // it, Mail-From the envelope's sender, and Recipients its recipients, with commas between; MTA-Name and Queue-Id say where it is queued.
 // "Altered: yes" says that no signature can vouch for it. The answer is the value for [HeaderName], on one line.
-// POST /accepted takes that line back, once the message is finally accepted. POST /spam takes a message for [Scanner.ReportSpam].
+// POST /accepted takes that line back, once the message is finally accepted. POST /spam takes a message for [Scanner.ReportSpam],
+// and POST /not-spam one for [Scanner.Withdraw]; both with a [ReporterHeader].
 // POST /own says that the server in MTA-Name has taken a user's message, which it will not show.
 func (s *Scanner) Serve(ctx context.Context, l net.Listener, gate access.Gate, log *slog.Logger) error {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /scan", func(w http.ResponseWriter, r *http.Request) { s.answer(w, r, log) })
 	mux.HandleFunc("POST /accepted", func(w http.ResponseWriter, r *http.Request) { s.takeAcceptance(w, r, log) })
 	mux.HandleFunc("POST /spam", func(w http.ResponseWriter, r *http.Request) { s.takeSpam(w, r, log) })
+	mux.HandleFunc("POST /not-spam", func(w http.ResponseWriter, r *http.Request) { s.takeWithdrawal(w, r, log) })
 	mux.HandleFunc("POST /own", func(_ http.ResponseWriter, r *http.Request) {
 		s.meetCaller(log, r)
 		s.Skip(log, Own, r.Header.Get("Client-IP"))

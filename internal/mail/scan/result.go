@@ -4,6 +4,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/client"
 )
 
@@ -36,6 +38,7 @@ func (r Result) String() string {
 	for _, f := range []struct{ name, value string }{
 		{"score", strconv.FormatFloat(r.Score, 'f', -1, 64)},
 		{"reason", r.Reason},
+		{"evidence", lo.Ternary(r.Local, "local", "")},
 		{"scheme", r.Scheme},
 		{"count", strconv.Itoa(r.Count)},
 		{"age_s", strconv.FormatInt(r.AgeSeconds, 10)},

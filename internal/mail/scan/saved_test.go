@@ -50,7 +50,7 @@ func TestMailThatCameAsKnownOrAllowedIsNotReported(t *testing.T) {
 		"straight from its sender":      {allowed + plain, http.Header{"Client-Ip": {"192.0.2.7"}}, client.Taken},
 		"SpamAssassin says otherwise":   {"X-Spam-Tallyfold: popular; fingerprint=ab\r\n" + allowed + plain, nil, client.Taken},
 	} {
-		got, err := New(configFor(&trustingNode{})).reportSpam(t.Context(), strings.NewReader(tc.message), tc.envelope)
+		got, err := New(configFor(&trustingNode{})).reportSpam(t.Context(), strings.NewReader(tc.message), client.Reporter{}, tc.envelope)
 		if err != nil || !strings.HasPrefix(got, tc.want) {
 			t.Errorf("%s: %q, %v", name, got, err)
 		}
@@ -100,7 +100,7 @@ func TestAUsersMailFromANamedHostIsNotReported(t *testing.T) {
 	const gateway = "100.64.0.1"
 	for address, want := range map[string]string{"100.64.0.2": client.Uncounted, gateway: client.Taken, "100.64.0.9": client.Taken} {
 		hops := "Received: from b (unknown [" + address + "]) by mx.a.example with ESMTP\r\nReceived: by mx.b.example (Postfix, from userid 8) id 2\r\n"
-		if got, err := s.ReportSpam(t.Context(), strings.NewReader(hops+plain)); !strings.HasPrefix(got, want) {
+		if got, err := s.ReportSpam(t.Context(), strings.NewReader(hops+plain), client.Reporter{}); !strings.HasPrefix(got, want) {
 			t.Errorf("from %s: %q, %v", address, got, err)
 		}
 	}
@@ -110,7 +110,7 @@ func TestALocalUsersMailIsNotReportedWhateverPostfixIsCalled(t *testing.T) {
 	s := New(configFor(&trustingNode{}))
 	for _, name := range []string{"Postfix", "MailServer", "Our Mail Server", "Postfix (Debian/GNU)"} {
 		hop := "Received: by mx.a.example (" + name + ", from userid 1000)\r\n\tid 2; Mon\r\n"
-		if got, err := s.ReportSpam(t.Context(), strings.NewReader(hop+plain)); got != client.Uncounted {
+		if got, err := s.ReportSpam(t.Context(), strings.NewReader(hop+plain), client.Reporter{}); got != client.Uncounted {
 			t.Errorf("under %s: %q, %v", name, got, err)
 		}
 	}

@@ -10,6 +10,7 @@ package scan
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"runtime/debug"
 	"sync"
@@ -38,6 +39,7 @@ type Node interface {
 	Judge(ctx context.Context, m client.Message) (client.Judgement, error)
 	Accepted(ctx context.Context, a client.Acceptance) (client.Standing, error)
 	ReportSpam(ctx context.Context, r client.SpamReport) (client.SpamReceipt, error)
+	Withdraw(ctx context.Context, w client.Withdrawal) (client.Withdrawn, error)
 }
 
 // Config describes a scanner. Only Gateway and StateDir may be left out.
@@ -186,7 +188,11 @@ func (s *Scanner) ask(log *slog.Logger, m client.Message, at time.Time) (client.
 	if counted && !s.repeats(m) && s.latePace.Tokens() > -lateBurst {
 		s.latePace.ReserveN(time.Now(), sightings(m, node))
 	}
-	if unanswered(err) || putOff(judgement, err) {
+	later := unanswered(err) || putOff(judgement, err)
+	if refusal, answered := errors.AsType[*client.Error](err); answered && refusal.Finding != nil { // The site's own evidence needs no epoch.
+		judgement.Finding, err = *refusal.Finding, nil
+	}
+	if later {
 		m.Unanswered = err != nil
 		s.keep(log, m, at)
 	}

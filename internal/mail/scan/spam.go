@@ -26,12 +26,12 @@ const spamPatience, spamRetryEvery = 30 * time.Second, 100 * time.Millisecond
 
 // ReportSpam returns a line such as "taken; keys=6" once the report is on the node's disk, or a status that says why none was made.
 // Bad input is a [client.Error] with the code 400. After any other error, sending the message again does no harm.
-func (s *Scanner) ReportSpam(ctx context.Context, message io.Reader) (string, error) {
-	return s.reportSpam(ctx, message, nil)
+func (s *Scanner) ReportSpam(ctx context.Context, message io.Reader, by client.Reporter) (string, error) {
+	return s.reportSpam(ctx, message, by, nil)
 }
 
 // reportSpam takes the request headers of the scan port too.
-func (s *Scanner) reportSpam(ctx context.Context, message io.Reader, envelope http.Header) (string, error) {
+func (s *Scanner) reportSpam(ctx context.Context, message io.Reader, by client.Reporter, envelope http.Header) (string, error) {
 	reports, verdict, err := s.readSpam(message, envelope)
 	if verdict.Wanted() { // By an envelope, or a signature, that the saved copy may no longer have.
 		return verdict.Status, nil
@@ -43,6 +43,7 @@ func (s *Scanner) reportSpam(ctx context.Context, message io.Reader, envelope ht
 	defer cancel()
 	var line string
 	for i, report := range reports {
+		report.Reporter = by
 		if len(reports) == 2 {
 			report.OtherForm = &reports[1-i].Message
 		}
@@ -74,11 +75,23 @@ func (s *Scanner) deliverSpam(ctx context.Context, m client.SpamReport, byFilter
 	case receipt.Status != client.Taken:
 		return receipt.Status, nil
 	}
+	if receipt.Local {
+		receipt.Status += "; evidence=local"
+	}
 	if receipt.Unstamped != "" {
 		receipt.Status += "; stamps=refused"
 		s.node.Store(nil)
 	}
 	return fmt.Sprintf("%s; keys=%d; fingerprint=%x", receipt.Status, len(receipt.Keys), []byte(receipt.Keys[0])), nil
+}
+
+// ReadSaved reads a message as it was read when it came, and returns what the relay said of it then. It does not call the node.
+func (s *Scanner) ReadSaved(message io.Reader) (client.Message, mailbox.Verdict, error) {
+	forms, verdict, err := s.readSpam(message, nil)
+	if err != nil {
+		return client.Message{}, verdict, err
+	}
+	return forms[0].Message, verdict, nil
 }
 
 // readSpam returns a report for each form that the message may have come in, and what the relay said of it then.
@@ -140,14 +153,30 @@ func (s *Scanner) sendSpam(ctx context.Context, report client.SpamReport) (clien
 	return s.config.Node.ReportSpam(ctx, report)
 }
 
+// ReporterHeader names who calls a message spam, at the scan port: "operator", "trap", "filter", or "user" and a name.
+const ReporterHeader = "Reporter"
+
+// reporterOf takes a request that names none for a filter's if it has an envelope, and otherwise for a user's.
+func reporterOf(h http.Header) client.Reporter {
+	by, user, _ := strings.Cut(h.Get(ReporterHeader), " ")
+	if by == "" && h.Values("Client-IP") != nil {
+		by = client.ByFilter
+	}
+	return client.Reporter{By: by, User: user}
+}
+
 func (s *Scanner) takeSpam(w http.ResponseWriter, r *http.Request, log *slog.Logger) {
-	line, err := s.reportSpam(context.WithoutCancel(r.Context()), r.Body, r.Header) // A filter need not wait for the answer.
+	line, err := s.reportSpam(context.WithoutCancel(r.Context()), r.Body, reporterOf(r.Header), r.Header) // A filter need not wait for the answer.
+	tellOutcome(w, log, "spam report", line, err)
+}
+
+func tellOutcome(w http.ResponseWriter, log *slog.Logger, what, line string, err error) {
 	if err == nil {
-		log.Info("spam report", "outcome", line)
+		log.Info(what, "outcome", line)
 		fmt.Fprintln(w, line)
 		return
 	}
-	log.Warn("a spam report was not taken", "error", err)
+	log.Warn("a "+what+" was not taken", "error", err)
 	if refusal, answered := errors.AsType[*client.Error](err); answered {
 		http.Error(w, refusal.Message, refusal.Code)
 	} else {

@@ -57,16 +57,18 @@ type Node interface {
 }
 
 type server struct {
+	// node and genesis are nil if it runs alone.
 	node    Node
-	local   Local
 	genesis *genesis.Genesis
+	local   Local
 	mux     *http.ServeMux
 	// A web page in the operator's browser can reach loopback too.
 	origins http.CrossOriginProtection
 	// process tells this process's cursors from an earlier one's.
-	process string
-	started time.Time
-	calls   callCounts
+	process  string
+	started  time.Time
+	calls    callCounts
+	requests openRequests
 	// certifying lets one call at a time search the log, which holds up the ticks.
 	certifying chan struct{}
 	// mailWaiting counts the sightings that calls have yet to give the peer.
@@ -79,11 +81,15 @@ type server struct {
 
 // New returns the API of a node of the network that genesis describes.
 func New(g *genesis.Genesis, node Node, local Local) http.Handler {
-	s := &server{node: node, local: local, genesis: g, mux: http.NewServeMux(), process: rand.Text()[:12], started: time.Now()}
+	return (&server{node: node, local: local, genesis: g}).mount(routes())
+}
+
+func (s *server) mount(routes []route) http.Handler {
+	s.mux, s.process, s.started = http.NewServeMux(), rand.Text()[:12], time.Now()
 	s.certifying = make(chan struct{}, 1)
 	s.calls.maxWaiting = int64(Connections() * 4 / 5)
 	methods := map[string][]string{}
-	for _, r := range routes() {
+	for _, r := range routes {
 		s.mux.Handle(r.method+" "+r.path, s.serve(r))
 		methods[r.path] = append(methods[r.path], r.method)
 	}
@@ -168,7 +174,12 @@ func writeJSON(w http.ResponseWriter, code int, body any) {
 }
 
 // standing is for an answer that has nothing from the list. Any other comes from [answer.Read].
-func (s *server) standing() client.Standing { return answer.Now(s.node).Standing }
+func (s *server) standing() client.Standing {
+	if s.alone() {
+		return aloneStanding
+	}
+	return answer.Now(s.node).Standing
+}
 
 // fail answers with an error. Epoch 0 comes only with code 503, so that a
 // client never takes it for an epoch that went backward.
@@ -177,13 +188,14 @@ func (s *server) fail(w http.ResponseWriter, err error) {
 	if d, ok := errors.AsType[denial](err); ok {
 		standing = d.standing
 	}
+	code, failure := codeOf(err), client.Failure{Standing: standing, Error: err.Error()}
 	if standing.Epoch == 0 && !errors.Is(err, peer.ErrNoEpoch) {
-		writeJSON(w, http.StatusServiceUnavailable, client.Failure{
-			Standing: standing, Error: peer.ErrNoEpoch.Error() + "; also, " + err.Error(),
-		})
-		return
+		code, failure.Error = http.StatusServiceUnavailable, peer.ErrNoEpoch.Error()+"; also, "+err.Error()
 	}
-	writeJSON(w, codeOf(err), client.Failure{Standing: standing, Error: err.Error()})
+	if scored, ok := errors.AsType[scoredAnyway](err); ok && scored.finding.Local {
+		failure.Finding = &scored.finding
+	}
+	writeJSON(w, code, failure)
 }
 
 func (s *server) wrongPath(w http.ResponseWriter, r *http.Request) {

@@ -5,13 +5,12 @@ import (
 	"net/http"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 func copiesRoute() route {
 	return route{
-		method: http.MethodPost, path: "/v1/mail/copies", handle: onThisMachine((*server).copies),
+		method: http.MethodPost, path: "/v1/mail/copies", handle: onThisMachine((*server).copies), alone: onThisMachine((*server).copies),
 		id: "copies", summary: "Find this relay's messages of the last week, by their keys",
 		request: client.CopyQuery{}, answer: client.Copies{},
 		refusals: map[int]string{
@@ -40,7 +39,7 @@ func (s *server) copies(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, refuse(http.StatusInsufficientStorage, "%v", err)
 	}
-	view := &mailView{server: s, at: answer.Now(s.node)}
+	view := s.view()
 	for i, c := range page.Copies {
 		page.Copies[i].Exempt = s.local.Mail.Exempt(view, c)
 	}

@@ -29,6 +29,14 @@ type denial struct {
 
 func (d denial) Unwrap() error { return d.error }
 
+// scoredAnyway is the refusal of a node with no epoch, whose site's own evidence needs none.
+type scoredAnyway struct {
+	finding client.Finding
+	error
+}
+
+func (s scoredAnyway) Unwrap() error { return s.error }
+
 func malformed(format string, args ...any) error {
 	return refuse(http.StatusBadRequest, format, args...)
 }

@@ -17,6 +17,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/mail/copies"
+	"tallyfold.org/tallyfold/internal/mail/history"
 	"tallyfold.org/tallyfold/internal/mail/judge"
 	"tallyfold.org/tallyfold/internal/mail/known"
 	"tallyfold.org/tallyfold/internal/network/genesis"
@@ -56,7 +57,7 @@ func newFakeIn(dir string) *fake {
 	allowed, _ := allow.Open(filepath.Join(dir, allow.FileName), slog.New(slog.DiscardHandler))
 	senders, _ := known.Open(filepath.Join(dir, known.FileName))
 	f := &fake{
-		local:    Local{Past: remember.New(dir, remember.DefaultBudgetBytes), Mail: &judge.Judge{Allowed: allowed, Senders: senders, Copies: copies.New(filepath.Join(dir, "copies"))}},
+		local:    Local{Past: remember.New(dir, remember.DefaultBudgetBytes), Mail: &judge.Judge{Allowed: allowed, Senders: senders, Copies: copies.New(filepath.Join(dir, "copies")), History: history.New(filepath.Join(dir, "scored"))}},
 		standing: peer.Standing{Epoch: 7, HeardUntil: time.Hour, CurrentUntil: time.Hour},
 		list:     list.New(), changed: make(chan struct{}),
 	}

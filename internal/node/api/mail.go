@@ -48,26 +48,26 @@ type Local struct {
 func mailRoutes() []route {
 	private := map[int]string{http.StatusForbidden: "The client is not on the node's own machine."}
 	return []route{{
-		method: http.MethodPost, path: "/v1/mail", handle: (*server).judge, beforeEpoch: true,
+		method: http.MethodPost, path: "/v1/mail", handle: (*server).judge, alone: (*server).judgeAlone, beforeEpoch: true,
 		id: "judge", summary: "Report a message's keys, and ask whether it is bulk",
 		description: "This is the milter's call. It applies the known senders and the whole allow list, and waits for the disk only if the message is `kept`. " +
 			"A node with no epoch takes the keys, and answers 503. Domains, the author and the list's name are given in lower case.",
 		request: client.Message{}, answer: client.Judgement{},
 	}, acceptedRoute(), spamRoute(), copiesRoute(), {
-		method: http.MethodGet, path: "/v1/mail/marks", handle: onThisMachine((*server).marks),
+		method: http.MethodGet, path: "/v1/mail/marks", handle: onThisMachine((*server).marks), alone: onThisMachine((*server).marks),
 		id: "marks", summary: "Read the latest messages that were taken for bulk",
 		answer: client.Marks{}, refusals: private,
 	}, {
-		method: http.MethodPost, path: "/v1/mail/allow", handle: onThisMachine((*server).allow),
+		method: http.MethodPost, path: "/v1/mail/allow", handle: onThisMachine((*server).allow), alone: onThisMachine((*server).allow),
 		id: "allow", summary: "Add an entry to the allow list",
 		description: "Answers, with the latest marks, once the entry is on disk and in force.",
 		request:     client.Allowance{}, answer: client.Marks{}, refusals: private,
 	}, {
-		method: http.MethodGet, path: "/v1/mail/senders", handle: onThisMachine((*server).senders),
+		method: http.MethodGet, path: "/v1/mail/senders", handle: onThisMachine((*server).senders), alone: onThisMachine((*server).senders),
 		id: "senders", summary: "Read what the relay knows of its senders",
 		answer: client.Senders{}, refusals: private,
 	}, {
-		method: http.MethodPost, path: "/v1/mail/senders", handle: onThisMachine((*server).editSenders),
+		method: http.MethodPost, path: "/v1/mail/senders", handle: onThisMachine((*server).editSenders), alone: onThisMachine((*server).editSenders),
 		id: "editSenders", summary: "Change what the relay knows of its senders",
 		description: "Answers, with the edited domains, once the changes are on disk.",
 		request:     client.SenderEdits{}, answer: client.Senders{}, refusals: private,
@@ -93,11 +93,8 @@ func fromThisMachine(r *http.Request) bool {
 }
 
 func (s *server) judge(r *http.Request) (any, error) {
-	var m client.Message
-	if err := readJSON(r, &m); err != nil {
-		return nil, err
-	}
-	if err := checkMessage(m); err != nil {
+	m, err := readMessage(r)
+	if err != nil {
 		return nil, err
 	}
 	// The filter's clock can only keep a claim from being made. If it gave the date, it could give a wrong one.
@@ -111,7 +108,7 @@ func (s *server) judge(r *http.Request) (any, error) {
 	}
 	view.noteRefusal(finding)
 	if view.at.Epoch == 0 {
-		return nil, cmp.Or(unreported, errTakenWithoutEpoch)
+		return nil, scoredAnyway{finding, cmp.Or(unreported, errTakenWithoutEpoch)}
 	}
 	judgement := client.Judgement{Standing: view.at.Standing, Finding: finding}
 	judgement.Stale = judgement.Stale || finding.Status == client.Stale
@@ -119,6 +116,13 @@ func (s *server) judge(r *http.Request) (any, error) {
 		judgement.Unreported = unreported.Error()
 	}
 	return judgement, nil
+}
+
+func readMessage(r *http.Request) (m client.Message, err error) {
+	if err := readJSON(r, &m); err != nil {
+		return m, err
+	}
+	return m, checkMessage(m)
 }
 
 func checkMessage(m client.Message) error {
@@ -142,10 +146,21 @@ func checkMessage(m client.Message) error {
 func (s *server) dateIn(epoch uint64) time.Time {
 	const day = 24 * time.Hour
 	now := time.Now()
+	if s.alone() {
+		return now
+	}
 	if start := s.genesis.StartOf(epoch); epoch > 0 && now.Sub(start).Abs() > day+s.genesis.Epoch {
 		return start
 	}
 	return now
+}
+
+// view returns the network, for a caller that only looks keys up.
+func (s *server) view() judge.Network {
+	if s.alone() {
+		return judge.Alone{}
+	}
+	return &mailView{server: s, at: answer.Now(s.node)}
 }
 
 // mailView is the [judge.Network] of one request.
@@ -249,10 +264,6 @@ func checkedItem(schemeName string, fingerprint []byte) evidence.Item {
 	scheme, _ := evidence.ParseScheme(schemeName)
 	item, _ := evidence.NewItem(scheme, fingerprint)
 	return item
-}
-
-func (s *server) marks(*http.Request) (any, error) {
-	return client.Marks{Standing: s.standing(), Marks: s.local.Mail.Marks()}, nil
 }
 
 func (s *server) allow(r *http.Request) (any, error) {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/node/exposition"
 )
@@ -37,18 +39,23 @@ func (s *server) metrics(*http.Request) (any, error) {
 	add("gauge", "disk_failed", "1 if its disk has failed, or hangs.", bit(status.DiskError != "" || status.Cause != nil && status.Cause.Topic == "disk"))
 	add("gauge", "update_lag_seconds", "How late the newest update came by this node's clock; negative if that is slow.", float64(status.UpdateLagMS)/1000)
 	add("gauge", "round_trip_seconds", "The median over its neighbours.", float64(status.RoundTripMS)/1000)
+	add("gauge", "clear_requests", "Messages that others ask to clear, which are not cleared yet, and for which this node does not ask.", lo.FromPtr(status.ClearRequests).Open)
 	queueMetrics(&text, status.Queues)
+	return s.withCounters(text, status), nil
+}
+
+func (s *server) withCounters(text exposition.Text, status client.Status) document {
 	byKind := map[string]uint64{}
 	for _, name := range slices.Sorted(maps.Keys(status.Counters)) {
 		if kind, ok := strings.CutPrefix(name, "received_bytes_"); ok {
 			byKind[kind] = status.Counters[name]
 		} else {
-			add("counter", name+"_total", "Since the node started.", status.Counters[name])
+			text.Add("counter", name+"_total", "Since the node started.", status.Counters[name])
 		}
 	}
 	text.AddEach("counter", "received_bytes_total", "In the bodies of messages.", "kind", byKind)
 	text.AddProcess(s.started)
-	return document{metricsType, bytes.NewReader(text)}, nil
+	return document{metricsType, bytes.NewReader(text)}
 }
 
 // queueMetrics has a series of each metric for each queue.

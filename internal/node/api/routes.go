@@ -23,6 +23,8 @@ const maxUpload = 2 * time.Minute
 type route struct {
 	method, path string
 	handle       func(*server, *http.Request) (any, error)
+	// alone replaces handle in a node that has no network. Such a node refuses the calls that have none.
+	alone handler
 	// beforeEpoch marks what works before the node has an epoch: taking mail, and what an operator needs most.
 	beforeEpoch bool
 	// ownCodes marks calls whose refusals keep their codes then, since commands act on those.
@@ -142,12 +144,12 @@ func routes() []route {
 		request:     document{contentType: binaryType}, answer: client.RosterAccepted{},
 		refusals: map[int]string{http.StatusConflict: "The roster is old, comes too late, conflicts with a known one, or skips a version."},
 	}, {
-		method: http.MethodGet, path: "/v1/status", handle: (*server).status, beforeEpoch: true,
+		method: http.MethodGet, path: "/v1/status", handle: (*server).status, alone: (*server).statusAlone, beforeEpoch: true,
 		id: "status", summary: "Describe the node",
 		description: "A node with no epoch yet gives the same body, with code 503.",
 		answer:      client.Status{},
 	}, {
-		method: http.MethodGet, path: "/v1/ready", handle: (*server).ready, heldUp: http.StatusServiceUnavailable, beforeEpoch: true,
+		method: http.MethodGet, path: "/v1/ready", handle: (*server).ready, alone: (*server).readyAlone, heldUp: http.StatusServiceUnavailable, beforeEpoch: true,
 		id: "ready", summary: "Ask whether the node is fit to be used",
 		answer:   client.Standing{},
 		refusals: map[int]string{http.StatusServiceUnavailable: "It has no epoch yet, is stale, is catching up with its committee, or its disk has failed. The error says which."},
@@ -156,12 +158,12 @@ func routes() []route {
 		id: "load", summary: "Read the node's load over the last hour",
 		answer: client.Load{},
 	}, {
-		method: http.MethodGet, path: "/metrics", handle: (*server).metrics, beforeEpoch: true,
+		method: http.MethodGet, path: "/metrics", handle: (*server).metrics, alone: (*server).metricsAlone, beforeEpoch: true,
 		id: "metrics", summary: "Describe the node to Prometheus",
 		answer: document{contentType: metricsType},
 	}, {
-		method: http.MethodGet, path: "/v1/openapi.json", handle: (*server).openAPI, instant: true, beforeEpoch: true,
+		method: http.MethodGet, path: "/v1/openapi.json", handle: (*server).openAPI, alone: (*server).openAPI, instant: true, beforeEpoch: true,
 		id: "openAPI", summary: "Describe this API",
 		answer: document{contentType: jsonType},
-	}}, mailRoutes(), clearingRoutes(), rememberedRoutes())
+	}}, mailRoutes(), siteRoutes(), scoredRoutes(), clearingRoutes(), rememberedRoutes())
 }

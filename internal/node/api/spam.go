@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 
@@ -10,12 +11,15 @@ import (
 
 func spamRoute() route {
 	return route{
-		method: http.MethodPost, path: "/v1/mail/spam", handle: (*server).reportSpam,
+		method: http.MethodPost, path: "/v1/mail/spam", handle: (*server).reportSpam, alone: (*server).reportSpam, beforeEpoch: true,
 		id: "reportSpam", summary: "Report a message that a user, a trap or a filter has called spam",
-		description: "Answers once the report is on the node's disk. Its keys are counted apart from sightings, " +
+		description: "Answers once the report is on the node's disk, and in force at this site. Its keys are counted apart from sightings, " +
 			"and include those of its subject, reply address, links and files. The milter's scan port takes a whole message instead.",
 		request: client.SpamReport{}, answer: client.SpamReceipt{},
-		refusals: map[int]string{http.StatusConflict: "The report would not count: it lacks valid stamps, or the node is not a member."},
+		refusals: map[int]string{
+			http.StatusConflict:            "The report counts at this site, but would not in the network: it lacks valid stamps, or the node is not a member yet.",
+			http.StatusInsufficientStorage: "The node's disk has failed.",
+		},
 	}
 }
 
@@ -24,7 +28,7 @@ func (s *server) reportSpam(r *http.Request) (any, error) {
 	if err := readJSON(r, &report); err != nil {
 		return nil, err
 	}
-	if err := checkMessage(report.Message); err != nil {
+	if err := cmp.Or(checkMessage(report.Message), checkReporter(report.Reporter)); err != nil {
 		return nil, err
 	}
 	if report.OtherForm != nil {
@@ -38,25 +42,40 @@ func (s *server) reportSpam(r *http.Request) (any, error) {
 		return nil, refuse(http.StatusServiceUnavailable, "this may be a known sender's mail, but the DNS kept its signature from being checked; send it again later")
 	}
 	if receipt.Status = status; status != client.Taken {
-		return receipt, nil
+		return receipt, needsEpoch(receipt.Standing, "nothing is to be reported of this message")
 	}
-	sightings := s.sightingsOf(slices.Concat(judge.Observations(s.node.Policy().Schemes, keys)))
-	if err := s.confirm(r.Context(), sightings, client.WaitDisk); err != nil {
+	receipt.Local = s.alone() || s.local.OnlyFollows
+	if err := s.local.Mail.NoteReport(report, keys, !receipt.Local, s.dateIn(receipt.Epoch)); err != nil {
+		return nil, refusal{http.StatusInsufficientStorage, err}
+	}
+	if err := needsEpoch(receipt.Standing, "the report counts only at this site so far"); err != nil {
 		return nil, err
 	}
-	if err := whyNoneCounts(sightings); err != nil {
-		return nil, err
-	}
-	s.local.Mail.CountSpamReport()
-	for _, o := range sightings {
-		if o.Evidence != nil && o.err != nil {
-			receipt.Unstamped = o.err.Error()
+	if !receipt.Local {
+		var err error
+		if receipt.Unstamped, err = s.shareReport(r, keys); err != nil {
+			return nil, err
 		}
 	}
+	s.local.Mail.CountSpamReport()
 	for _, key := range keys {
 		receipt.Keys = append(receipt.Keys, key.Fingerprint)
 	}
 	return receipt, nil
+}
+
+// shareReport tells the network nothing of who reported: a relay counts once. It returns why a stamp was refused, if one was.
+func (s *server) shareReport(r *http.Request, keys []client.Key) (unstamped string, err error) {
+	sightings := s.sightingsOf(slices.Concat(judge.Observations(s.node.Policy().Schemes, keys)))
+	if err := s.confirm(r.Context(), sightings, client.WaitDisk); err != nil {
+		return "", err
+	}
+	for _, o := range sightings {
+		if o.Evidence != nil && o.err != nil {
+			unstamped = o.err.Error()
+		}
+	}
+	return unstamped, whyNoneCounts(sightings)
 }
 
 func whyNoneCounts(submitted []sighting) error {
@@ -68,5 +87,5 @@ func whyNoneCounts(submitted []sighting) error {
 	case submitted[0].err != nil:
 		return refuse(http.StatusConflict, "%v; try `tallyfold doctor`", submitted[0].err)
 	}
-	return refuse(http.StatusConflict, "this node only follows the network, so its reports do not count; join with an invitation")
+	return refuse(http.StatusConflict, "this node only follows the network until its place on the roster begins, so the report counts only at this site; send it again then")
 }

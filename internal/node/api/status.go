@@ -79,6 +79,7 @@ func (s *server) describeAt(at answer.Moment) client.Status {
 	if refused := s.mailRefused.Load(); refused != nil {
 		facts.MailRefused = *refused
 	}
+	status.ClearRequests = s.clearRequests()
 	status.NotCounted = health.NotCounted(facts)
 	status.Cause, status.Warnings = health.Cause(facts), health.Warnings(facts)
 	status.Warnings = append(status.Warnings, s.local.Mail.Allowed.List().Warnings()...)

@@ -17,6 +17,7 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/mail/known"
+	"tallyfold.org/tallyfold/internal/mail/onsite"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/home"
@@ -93,6 +94,13 @@ func (p *patient) examine(ctx context.Context) (findings []Finding) {
 	for _, idle := range p.allowed.List().Warnings() {
 		note("allow", failure(idle.Fix, "%s", idle.Found))
 	}
+	if p.config.Alone {
+		p.ask(ctx)
+		note("disk", p.checkDisk())
+		note("ports", p.checkPorts(ctx))
+		note("node", p.checkNode())
+		return findings
+	}
 	member := !p.config.Follower
 	usable := note("roster", p.checkRoster(ctx))
 	if services := p.services(); member && len(services) > 0 { // They may be why it is off the roster.
@@ -138,6 +146,9 @@ func (p *patient) checkSettings() Finding {
 	if _, err := known.Open(filepath.Join(p.dir, known.FileName)); err != nil {
 		return failure("put that right, or remove the file and seed it again", "%v", err)
 	}
+	if _, err := onsite.Open(filepath.Join(p.dir, onsite.ReportsFile), p.config.Local); err != nil {
+		return failure("put that right, or the node will not start", "%v", err)
+	}
 	return good("node.toml is in order")
 }
 
@@ -145,13 +156,19 @@ func (p *patient) checkSettings() Finding {
 func (p *patient) ask(ctx context.Context) {
 	via := &http.Client{Timeout: patience, Transport: &http.Transport{DisableKeepAlives: true}}
 	status, err := client.New(p.config.LocalAPI(), via).WithToken(p.token).Status(ctx)
-	network := p.genesis.ID()
-	itself := roster.ID(status.Peer) == p.self.ID || p.early && status.Follower
-	if string(status.Network) == string(network[:]) && itself {
+	if p.describesItself(status) {
 		p.status = &status
 	} else {
 		p.refusal = err
 	}
+}
+
+func (p *patient) describesItself(status client.Status) bool {
+	if p.config.Alone {
+		return status.Alone
+	}
+	network := p.genesis.ID()
+	return string(status.Network) == string(network[:]) && (roster.ID(status.Peer) == p.self.ID || p.early && status.Follower)
 }
 
 // warnings returns those of a running node, but for the ones that doctor finds without it.
@@ -178,6 +195,8 @@ func (p *patient) checkNode() Finding {
 		return doubt("restart the node, which has not read the present token", "it runs, but does not let doctor in")
 	case s == nil:
 		return doubt("systemctl start tallyfold, or tallyfold run --dir "+p.dir, "it is not running, so some checks could not be made")
+	case s.Alone:
+		return good("running alone")
 	case p.early && !s.Stale:
 		return good("waiting for its version of the roster to begin, and answering lookups meanwhile")
 	case s.Cause != nil && !s.Stale:

@@ -35,6 +35,9 @@ func (p *patient) checkPorts(ctx context.Context) Finding {
 			return failure(fmt.Sprintf("change %s in node.toml, or stop what has the port: ss -lntup 'sport = :%s' names it", port.Setting, number), "%v", err)
 		}
 	}
+	if p.config.Alone {
+		return good("API at %s; a node that is alone accepts no links", p.config.API)
+	}
 	if p.config.Follower {
 		return good("API at %s; a follower accepts no links", p.config.API)
 	}

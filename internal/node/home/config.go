@@ -13,6 +13,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"tallyfold.org/tallyfold/internal/mail/onsite"
 	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/settings"
@@ -31,6 +32,9 @@ const configPreamble = `# A Tallyfold node's settings. After a change, run "tall
 // Config is the part of a node's settings that its operator chooses. Its tags
 // are the comments of node.toml.
 type Config struct {
+	// Alone scores mail by the site's own evidence, with no network. It is off because a network sees a campaign sooner.
+	// `tallyfold setup --alone` sets it, and `join`, `follow` and `install` end it. See journal/alone.md.
+	Alone bool `toml:"alone,omitempty" comment:"This node has no network, and scores mail by this site's own evidence."`
 	// Follower gives the list with no invitation and no open port: one was current in 2.4 s, on 3% of a core.
 	// It is off because a follower's mail counts for nothing. `tallyfold follow` sets it. See journal/followers.md.
 	Follower bool   `toml:"follower,omitempty" comment:"This node is not a member: it takes the list from members, and reports nothing."`
@@ -54,6 +58,8 @@ type Config struct {
 	// a few liars can make anything popular there. Set it only until a roster names the trust. See journal/bugs/an-upgrade-kept-unsafe-trust.md.
 	TrustAnyone bool `toml:"trust_anyone,omitempty" comment:"Run though the network has never named its trust. Once it has, this does nothing."`
 
+	Local onsite.Rules `toml:"local,omitempty" comment:"How much of this site's own evidence it takes to score mail."`
+
 	// Pyzor and DNS let SpamAssassin and Rspamd count with no plugin. On one core the first answered 100,000 checks a second,
 	// to pyzord's 5,300; the second's gain was not measured. They are off because whoever may ask the first can add
 	// sightings, and both know less than the milter: no known senders, and other keys. Turn one on for a filter that
@@ -69,7 +75,7 @@ func readConfig(dir string, checks ...func(Config) error) (Config, error) {
 	decode := func(data []byte) (Config, error) { return decodeConfig(data, checks...) }
 	c, err := disk.Load(filepath.Join(dir, configFile), maxSmallFile, decode)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%s is not a node's folder; name one with --dir, or make one with `tallyfold join`, `follow` or `keygen` (%w)", dir, err)
+		err = fmt.Errorf("%s is not a node's folder; name one with --dir, or make one with `tallyfold setup --alone`, `join`, `follow` or `keygen` (%w)", dir, err)
 	}
 	return c, err
 }
@@ -109,7 +115,10 @@ func decodeConfig(data []byte, checks ...func(Config) error) (Config, error) {
 // validate returns the first mistake.
 func (c Config) validate() error {
 	_, badNetwork := access.ParseNetworks(c.APIAllowFrom)
+	rule, badRule := c.Local.Check()
 	return cmp.Or(
+		settings.Blame("alone", c.checkAlone()),
+		settings.Blame("local."+rule, badRule),
 		settings.Blame("listen", c.checkListen()),
 		settings.Blame("dial_ports", c.checkDialPorts()),
 		settings.Blame("api", c.checkAPI()),
@@ -130,7 +139,17 @@ func (c Config) checkPortsDiffer() error {
 	return nil
 }
 
+func (c Config) checkAlone() error {
+	if c.Alone && (c.Follower || c.Pyzor.Listen != "" || c.DNS.Listen != "") {
+		return errors.New("a node that is alone follows nobody, and has no list for the Pyzor and DNS ports; use the milter")
+	}
+	return nil
+}
+
 func (c Config) checkListen() error {
+	if c.Alone && c.Listen == "" { // A founder's has an address before it has a network.
+		return nil
+	}
 	if !c.Follower {
 		return access.CheckAddress(c.Listen)
 	}

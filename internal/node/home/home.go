@@ -8,6 +8,7 @@
 //	authorities.json  where the authorities' services are; see package remote
 //	data/             its log, which it can do without
 //	plea.v1           what its operator asks to clear; see package pleas
+//	reports.v1        what its site has called spam; see package onsite
 //	formats.json      the version of each kind of file
 //	lock              held by the running node
 //	unused            there from the making of its key until a member first runs
@@ -108,9 +109,10 @@ func (h *Home) checkNetwork() (marked bool, err error) {
 	return marked, err
 }
 
-// CheckData says why the node in dir would refuse its data, and changes nothing. A follower's self is zero.
+// CheckData says why the node in dir would refuse its data, and changes nothing. A follower's self is zero,
+// and a node that is alone has no g.
 func CheckData(dir string, g *genesis.Genesis, self roster.Member, latest *roster.Roster) error {
-	if _, err := readFormats(dir); err != nil {
+	if _, err := readFormats(dir); err != nil || g == nil {
 		return err
 	}
 	h := &Home{Dir: dir, Genesis: g}

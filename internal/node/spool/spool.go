@@ -77,7 +77,7 @@ func (s *Spool) Run(ctx context.Context, log *slog.Logger) {
 		}
 		err := s.flush()
 		if err != nil && !failing {
-			log.Warn("what `tallyfold watch` or `export` would tell is not being kept; free some space", "error", err)
+			log.Warn("what `tallyfold watch`, `why` or `export` would tell is not being kept; free some space", "error", err)
 		}
 		failing = err != nil
 	}

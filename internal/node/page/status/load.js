@@ -16,6 +16,7 @@ const charts = [
 const rate = (value) => number(value, value < 100 ? 1 : 0);
 
 export async function refreshLoad() {
+  if (document.body.classList.contains("alone")) return;
   const answer = await call("v1/load").catch(() => null);
   const samples = answer?.body.samples;
   if (!(samples?.length > 1)) {

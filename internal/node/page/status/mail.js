@@ -1,39 +1,61 @@
 // This relay's own mail. Senders and subjects are strangers' text, and enter the page only through say.
 
-import { $, call, copyOf, duration, number, plural, say, showList } from "./common.js";
+import { $, call, copyOf, number, say, showList } from "./common.js";
 
 const firstRows = 8;
+const mostRows = 1000;
 
-let marks = [];
-let showAll = false;
+let rows = firstRows;
+let checked = 0;
+// shownAs names the search that is shown. One over a whole week takes a while, so it is repeated only if its answer may differ.
+let shownAs;
+let version = "";
 
 export async function refreshMail(status) {
   const count = (name) => status.counters[`mail_${name}`] ?? 0;
   say($("mail-checked"), number(count("checked")));
   say($("mail-checked-note"), `${number(count("stale"))} while stale, ${number(count("uncounted"))} without keys`);
   say($("mail-marked"), number(count("marked")));
-  say($("mail-marked-note"), `${number(count("remembered"))} by a remembered listing`);
+  say($("mail-marked-note"), `and ${number(count("hinted"))} hinted at; ${number(count("scored_locally"))} in all by this site's own evidence`);
   say($("mail-exempt"), number(count("exempt")));
   say($("mail-exempt-note"), `${number(count("known"))} from known senders, ${number(count("exempt") - count("known"))} allowed`);
-  if (!status.epoch) return;
-
-  const answer = await call("v1/mail/marks").catch(() => null);
-  if (answer?.code === 403) {
-    say($("no-marks"), "Senders and subjects are shown only on the node's own machine.");
-  } else if (answer?.code === 200) {
-    marks = answer.body.marks;
-    say($("no-marks"), marks.length ? "" : nothingMarked(count("checked")));
-    showMarks();
-  }
+  checked = count("checked");
+  version = [checked > 0, count("marked"), count("hinted"), Math.floor(Date.now() / 30_000)].join();
+  if (status.epoch) await search();
 }
 
-const nothingMarked = (checked) => (checked ? "Nothing has been marked." : "No mail has come through the milter yet.");
+export function searchMail(words) {
+  $("mail-search").hidden = false;
+  $("mail-query").value = words;
+  $("mail-query").focus();
+  return search();
+}
 
-function showMarks() {
+const wanted = () => `v1/mail/scored?${new URLSearchParams({ q: $("mail-query").value.trim(), limit: rows })}`;
+
+async function search() {
+  const [path, asOf] = [wanted(), version];
+  if (shownAs === path + asOf) return;
+  const answer = await call(path).catch(() => null);
+  if (path !== wanted()) return; // More has been typed.
+  if (answer?.code === 403) return say($("no-marks"), "Senders and subjects are shown only on the node's own machine.");
+  if (answer?.code !== 200) return say($("no-marks"), `The search has failed: ${answer?.body.error ?? "the node is not answering"}.`);
+  shownAs = path + asOf;
+  showMarks(answer.body);
+}
+
+function whyNone() {
+  if ($("mail-query").value.trim()) return "No scored mail of the last week matches.";
+  return checked ? "Nothing has had a score in the last week." : "No mail has come through the milter yet.";
+}
+
+function showMarks({ marks, more }) {
+  $("mail-search").hidden &&= marks.length === 0;
   $("marks-table").hidden = marks.length === 0;
-  $("more-marks").hidden = showAll || marks.length <= firstRows;
-  showList($("marks"), showAll ? marks : marks.slice(0, firstRows), {
-    key: (mark) => `${mark.number} ${mark.at}`, // A restarted node numbers them anew.
+  $("more-marks").hidden = !more || rows === mostRows;
+  say($("no-marks"), marks.length ? "" : whyNone());
+  showList($("marks"), marks, {
+    key: (mark) => `${mark.number} ${mark.at} ${mark.queue_id}`, // A restarted node numbers them anew.
     make: makeRow,
     update(row, mark) {
       const button = row.querySelector("button");
@@ -49,7 +71,9 @@ function makeRow(mark) {
   say(row.querySelector(".from"), mark.from || "(no single sender)");
   say(row.querySelector(".signed"), mark.aligned ? "signed by its domain" : "unsigned: anybody can use this address");
   say(row.querySelector(".subject"), mark.subject || "(no subject)");
-  say(row.querySelector(".why"), reasonFor(mark));
+  say(row.querySelector(".why"), `${mark.status}, score ${mark.score}. ${mark.why}`);
+  say(row.querySelector(".to"), describeRecipients(mark.recipients ?? []));
+  say(row.querySelector(".ids"), [mark.server, mark.queue_id, `key ${mark.fingerprint.slice(0, 12)}`].filter(Boolean).join(" · "));
   const button = row.querySelector("button");
   button.hidden = !mark.entry;
   button.title = `Add “${mark.entry}” to allow.txt`;
@@ -57,12 +81,9 @@ function makeRow(mark) {
   return row;
 }
 
-function reasonFor({ status, scheme, count, age_s, fingerprint }) {
-  const key = `${scheme} ${fingerprint.slice(0, 12)}`;
-  if (status === "spam") return `Called spam ${count ? `by ${plural(count, "relay")}` : `${duration(age_s ?? 0)} ago`} (${key})`;
-  if (status === "remembered") return `Remembered: listed ${duration(age_s ?? 0)} ago (${key})`;
-  if (status === "reported") return `Only reported, ${count ? `by ${plural(count, "relay")}` : `${duration(age_s ?? 0)} ago`} (${key})`;
-  return `Listed: ${plural(count, "relay")} have had it (${key})`;
+function describeRecipients([first, ...others]) {
+  if (!first) return "";
+  return others.length ? `to ${first} and ${number(others.length)} more` : `to ${first}`;
 }
 
 async function allow(entry) {
@@ -71,11 +92,16 @@ async function allow(entry) {
     return say($("allow-result"), `Not allowed: ${answer?.body.error ?? "the node is not answering"}.`);
   }
   say($("allow-result"), `Added “${entry}” to allow.txt. To undo that, delete the line.`);
-  marks = answer.body.marks;
-  showMarks();
+  shownAs = undefined;
+  await search();
 }
 
+$("mail-query").addEventListener("input", () => {
+  rows = firstRows;
+  search();
+});
+
 $("more-marks").addEventListener("click", () => {
-  showAll = true;
-  showMarks();
+  rows = Math.min(rows * 5, mostRows);
+  search();
 });

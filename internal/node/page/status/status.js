@@ -4,6 +4,7 @@ import { $, call, duration, number, plural, poll, say, showList, showState } fro
 import { refreshItems } from "./items.js";
 import { refreshLoad } from "./load.js";
 import { refreshMail } from "./mail.js";
+import { showRequests } from "./requests.js";
 
 const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
 
@@ -15,7 +16,13 @@ async function refreshStatus() {
   $("main").classList.toggle("outdated", !status);
   if (!status) return showDown(answer);
   lastAnswer = new Date();
+  document.body.classList.toggle("alone", Boolean(status.alone));
   showStanding(status);
+  showRequests(status);
+  if (status.alone) {
+    say($("identity"), "One site, with no network");
+    return refreshMail(status);
+  }
   showTiles(status);
   showNeighbours(status);
   showFacts(status);
@@ -34,7 +41,7 @@ function showDown(answer) {
 
 function showStanding(s) {
   const notices = [];
-  let [tone, word] = ["good", "Current"];
+  let [tone, word] = ["good", s.alone ? "Alone" : "Current"];
   if (s.epoch === 0) {
     [tone, word] = ["warn", "Starting"];
     notices.push(["warn", "The node has no epoch yet.", "It gives no verdicts until most neighbours have answered and a new update has come."]);
@@ -53,7 +60,7 @@ function showStanding(s) {
     notices.push(["warn", "The log was found damaged.", "The node carries on with what it could read. Check the disk."]);
   }
   showState(tone, word, notices);
-  document.title = `${word} · ${s.follower ? "Follower" : `Peer ${s.peer}`} · Tallyfold`;
+  document.title = s.alone ? `${word} · Tallyfold` : `${word} · ${s.follower ? "Follower" : `Peer ${s.peer}`} · Tallyfold`;
 }
 
 function showTiles(s) {

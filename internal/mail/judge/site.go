@@ -1,0 +1,121 @@
+package judge
+
+// This file scores mail by the site's own evidence, and adds to that. The same rules apply as to a network's.
+
+import (
+	"cmp"
+	"encoding/hex"
+	"time"
+
+	"github.com/samber/lo"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/onsite"
+	"tallyfold.org/tallyfold/internal/mail/stock"
+)
+
+// Alone is the [Network] of a node that has none. It takes every key, and lists nothing.
+type Alone struct{}
+
+// Schemes has one, or no key would be looked up.
+func (Alone) Schemes() []string { return []string{claim} }
+
+// Observe discards.
+func (Alone) Observe(observations []client.Observation) []error {
+	return make([]error, len(observations))
+}
+
+// Read calls read once.
+func (Alone) Read(read func()) { read() }
+
+// LookUp names no scheme.
+func (Alone) LookUp(_ string, key []byte) client.Verdict {
+	return client.Verdict{Fingerprint: hex.EncodeToString(key), Status: client.NotPopular}
+}
+
+// ClearedBy is never asked, as nothing is cleared.
+func (Alone) ClearedBy([]byte, func([]string) bool) bool { return false }
+
+// Keep has nothing to keep.
+func (Alone) Keep(string, []byte) {}
+
+// siteView lists what the site's own evidence does. The network's clearings hold for that too.
+type siteView struct {
+	Alone
+	evidence *onsite.Evidence
+	network  Network
+	now      time.Time
+}
+
+func (s siteView) LookUp(_ string, key []byte) client.Verdict {
+	v := s.evidence.Verdict(key, s.now)
+	if v.Status != client.NotPopular || v.Remembered != nil {
+		v.Fingerprint, v.Cleared = hex.EncodeToString(key), s.network.LookUp(s.network.Schemes()[0], key).Cleared
+	}
+	return v
+}
+
+func (s siteView) ClearedBy(key []byte, fit func([]string) bool) bool {
+	return s.network.ClearedBy(key, fit)
+}
+
+// weigh returns the network's finding, unless the site's own scores more. That has no count, so it never has mail refused.
+func (j *Judge) weigh(n Network, plan Plan, spam SpamPlan, named bool, now time.Time) (f client.Finding) {
+	n.Read(func() { f = find(n, plan, spam, named) })
+	if j.Site == nil || f.Status == client.Cleared {
+		return f
+	}
+	if own := find(siteView{evidence: j.Site, network: n, now: now}, plan, spam, named); own.Score > f.Score {
+		own.Local = true
+		return own
+	}
+	return f
+}
+
+// countCopy takes each Message-ID for another recipient, if a filter names none.
+func (j *Judge) countCopy(m client.Message, keys []client.Key, now time.Time) {
+	if j.Site == nil {
+		return
+	}
+	recipients := m.Recipients
+	if len(recipients) == 0 {
+		recipients = []string{hex.EncodeToString([]byte(m.MessageID))}
+	}
+	j.Site.Counts.Add(keys, recipients, now.Add(-time.Duration(m.WaitedMS)*time.Millisecond))
+}
+
+// NoteReport puts a report in force at this site, under the keys that [Judge.Denounce] gave. It returns once that is on disk.
+func (j *Judge) NoteReport(r client.SpamReport, keys []client.Key, shared bool, now time.Time) error {
+	if j.Site == nil {
+		return nil
+	}
+	name, matches := hex.EncodeToString(nameOf(r.Message)), j.matchesOf(r.Message)
+	report := onsite.Report{LocalReport: client.LocalReport{Reporter: filledIn(r.Reporter), At: now.UTC(), Message: name, Shared: shared}}
+	reported := lo.Map(keys, func(key client.Key, _ int) string { return hex.EncodeToString(key.Fingerprint) })
+	for _, key := range lo.Uniq(append(reported, name)) {
+		report.Keys = append(report.Keys, client.Match{Fingerprint: key, Kind: matches[key].Kind})
+	}
+	return j.Site.Reports.Add(report)
+}
+
+// nameOf returns the key that stands for a reported message, whatever the stock. It is that of its whole, if it has one.
+func nameOf(m client.Message) []byte {
+	return lo.FirstOrEmpty(SpamPlanFor(m, false, new(stock.Stock)).Report)
+}
+
+func filledIn(r client.Reporter) client.Reporter {
+	r.By = cmp.Or(r.By, client.ByUser)
+	r.User = lo.Ternary(r.By == client.ByUser, shown(r.User), "")
+	return r
+}
+
+// Withdraw ends the reports of a message, or if there is none, all that have a key. Only the operator can end another's.
+func (j *Judge) Withdraw(by client.Reporter, m *client.Message, key []byte, now time.Time) ([]client.LocalReport, error) {
+	if m != nil {
+		key = nameOf(*m)
+	}
+	return j.Site.Reports.Withdraw(key, func(r client.LocalReport) bool {
+		meant := m == nil || r.Message == hex.EncodeToString(key)
+		return meant && (by.By == client.ByOperator || r.Reporter == filledIn(by))
+	}, now)
+}

@@ -1,0 +1,222 @@
+package onsite
+
+// This file keeps the site's own reports of spam, and weighs them.
+
+import (
+	"cmp"
+	"encoding/hex"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/samber/lo"
+
+	"tallyfold.org/tallyfold/client"
+)
+
+const (
+	// ReportLife is how long a report counts.
+	ReportLife = 30 * 24 * time.Hour
+	// So many reports are kept, and at times a quarter more. Those of traps and filters go first, since a stranger can cause any number.
+	maxReports = 20_000
+	// messagesForATrait must have been reported, before a trait counts that wanted mail may well have too.
+	messagesForATrait = 3
+	// maxDescribed reports of one key are shown.
+	maxDescribed = 100
+)
+
+// tellingKinds of key count from one message.
+var tellingKinds = []string{client.Whole, client.Passage, client.File}
+
+// Report is one reporter's word on one message, and a line of the file.
+type Report struct {
+	client.LocalReport
+	Keys []client.Match `json:"keys,omitempty"`
+	// Withdrawn ends an earlier one.
+	Withdrawn bool `json:"withdrawn,omitempty"`
+}
+
+// name is the same in a report and in any that replaces it.
+type name struct {
+	client.Reporter
+	message string
+}
+
+func (r *Report) name() name { return name{r.Reporter, r.Message} }
+
+func (r *Report) stands(now time.Time) bool { return now.Sub(r.At) < ReportLife }
+
+// Reports is safe for concurrent use.
+type Reports struct {
+	users int
+
+	// writing is held for the whole of a change, and mu only while that is put in force. Either allows reading.
+	writing sync.Mutex
+	file    reportFile
+	mu      sync.RWMutex
+	index
+}
+
+type index struct {
+	all map[name]*Report
+	// byKey goes by the bytes of a key.
+	byKey map[string]*listing
+}
+
+type listing struct {
+	kind    string
+	reports []*Report // Oldest first.
+}
+
+func indexOf(reports []*Report) index {
+	x := index{map[name]*Report{}, map[string]*listing{}}
+	for _, r := range reports {
+		x.apply(r)
+	}
+	return x
+}
+
+func (x index) apply(r *Report) {
+	if earlier := x.all[r.name()]; earlier != nil {
+		x.remove(earlier)
+	}
+	if r.Withdrawn {
+		return
+	}
+	x.all[r.name()] = r
+	for _, match := range r.Keys {
+		key := bytesOf(match)
+		if x.byKey[key] == nil {
+			x.byKey[key] = &listing{kind: match.Kind}
+		}
+		x.byKey[key].reports = append(x.byKey[key].reports, r)
+	}
+}
+
+// remove leaves a listing that is empty until the file is next rewritten.
+func (x index) remove(r *Report) {
+	delete(x.all, r.name())
+	for _, match := range r.Keys {
+		l := x.byKey[bytesOf(match)]
+		l.reports = slices.DeleteFunc(l.reports, func(other *Report) bool { return other == r })
+	}
+}
+
+func bytesOf(match client.Match) string {
+	key, _ := hex.DecodeString(match.Fingerprint) // One that is not hex matches no mail.
+	return string(key)
+}
+
+func openReports(path string, users int) (*Reports, error) {
+	s := &Reports{users: users, file: reportFile{path: path}}
+	lines, err := s.file.read()
+	s.index = indexOf(lines)
+	return s, err
+}
+
+// Add returns once a report is on disk and in force. It renews any by the same reporter of the same message.
+func (s *Reports) Add(r Report) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if earlier := s.all[r.name()]; earlier != nil && earlier.Shared {
+		r.Shared = true
+	}
+	return s.commit([]*Report{&r}, r.At)
+}
+
+// Withdraw ends those reports with a key that fit, and returns them once that is on disk.
+func (s *Reports) Withdraw(key []byte, fit func(client.LocalReport) bool, now time.Time) ([]client.LocalReport, error) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	ended, lines := []client.LocalReport{}, []*Report(nil)
+	for _, r := range s.listingOf(key).reports {
+		if r.stands(now) && fit(r.LocalReport) {
+			ended, lines = append(ended, r.LocalReport), append(lines, &Report{LocalReport: r.LocalReport, Withdrawn: true})
+		}
+	}
+	if len(lines) == 0 && !s.file.unsure { // Otherwise it may be the file that has one, from a write that failed.
+		return ended, nil
+	}
+	return ended, s.commit(lines, now)
+}
+
+func (s *Reports) commit(lines []*Report, now time.Time) error {
+	if s.file.unsure || s.file.lines == 0 || s.file.lines >= maxReports*5/4 {
+		if err := s.rewrite(now); err != nil {
+			return err
+		}
+	}
+	if err := s.file.append(lines); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range lines {
+		s.apply(r)
+	}
+	return nil
+}
+
+// rewrite leaves out what has been replaced, has lapsed, or finds no room.
+func (s *Reports) rewrite(now time.Time) error {
+	kept := lo.Filter(slices.Collect(maps.Values(s.all)), func(r *Report, _ int) bool { return r.stands(now) })
+	byAge := func(a, b *Report) int { return a.At.Compare(b.At) }
+	worth := func(r *Report) int { return lo.Ternary(r.By == client.ByTrap || r.By == client.ByFilter, 0, 1) }
+	slices.SortFunc(kept, func(a, b *Report) int { return cmp.Or(worth(a)-worth(b), byAge(a, b)) })
+	kept = kept[max(0, len(kept)-maxReports):]
+	slices.SortFunc(kept, byAge)
+	if err := s.file.replace(kept); err != nil {
+		return err
+	}
+	fresh := indexOf(kept)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.index = fresh
+	return nil
+}
+
+func (x index) listingOf(key []byte) listing {
+	if l := x.byKey[string(key)]; l != nil {
+		return *l
+	}
+	return listing{}
+}
+
+// status is Popular if the operator, a trap or enough users have reported a key, and Reported if only fewer have, of this very message.
+func (s *Reports) status(key []byte, now time.Time) string {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	l := s.listingOf(key)
+	if len(l.reports) == 0 {
+		return client.NotPopular
+	}
+	needed := lo.Ternary(slices.Contains(tellingKinds, l.kind), 1, messagesForATrait)
+	reporters, messages, trusted := map[client.Reporter]bool{}, map[string]bool{}, false
+	for _, r := range slices.Backward(l.reports) {
+		if !r.stands(now) {
+			continue
+		}
+		trusted = trusted || r.By == client.ByOperator || r.By == client.ByTrap
+		reporters[r.Reporter] = true
+		if len(messages) < needed {
+			messages[r.Message] = true
+		}
+		if len(messages) == needed && (trusted || len(reporters) >= s.users) {
+			return client.Popular
+		}
+	}
+	return lo.Ternary(l.kind == client.Whole && len(reporters) > 0, client.Reported, client.NotPopular)
+}
+
+func (s *Reports) latest(key []byte, now time.Time) []client.LocalReport {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	found := []client.LocalReport{}
+	for _, r := range slices.Backward(s.listingOf(key).reports) {
+		if r.stands(now) && len(found) < maxDescribed {
+			found = append(found, r.LocalReport)
+		}
+	}
+	return found
+}
