@@ -27,7 +27,7 @@ func (p *Plane) horizon(surely uint64) uint64 {
 	reach := p.seat.Rules.Reach()
 	first := rules.Before(surely, reach+rules.MaxLate)
 	window, _ := p.search(rules.Before(surely, reach+rules.Retain+1))
-	over := -lateReports
+	over := -p.memoryFor(lateReports)
 	for _, t := range p.tables[:window] {
 		over += p.Shelves.KeptOn(t.epoch)
 	}
@@ -39,6 +39,15 @@ func (p *Plane) horizon(surely uint64) uint64 {
 		first, over = max(first, t.epoch+1), over-p.Shelves.KeptOn(t.epoch)
 	}
 	return first
+}
+
+// memoryFor returns how much of some bound on memory the peer has. One among very many needs most of its own for the roster and the list.
+func (p *Plane) memoryFor(most int) int {
+	const many, share = 10_000, 8
+	if p.seat.Rules.Roster.Len() > many {
+		return most / share
+	}
+	return most
 }
 
 // isOwed says whether a shelf may have own reports that can still be saved. Their committees have horizons too, so the peer

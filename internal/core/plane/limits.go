@@ -84,8 +84,8 @@ const (
 	// maxVerdicts is how many reports are remembered as verified, at least.
 	maxVerdicts = 1 << 15
 
-	// lateReports is how many kept reports the shelves before the window may have. That is 13 MiB of index.
-	lateReports = 1 << 20
+	// lateReports is how many kept reports the shelves before the window may have. That is 52 MiB of index.
+	lateReports = 1 << 22
 	// DefaultBudget is the disk that shelves may take.
 	DefaultBudget = 64 << 30
 )

@@ -20,7 +20,7 @@ func (p *Plane) open(t *table) bool {
 }
 
 func (p *Plane) beginLoading(t *table) {
-	t.contents = &contents{latest: map[Name]int32{}, used: map[allowance]int32{}, receipts: map[Name]heldReceipt{}}
+	t.contents = &contents{used: map[allowance]int32{}, receipts: map[Name]heldReceipt{}}
 	switch {
 	case p.Shelves.End(t.epoch) == 0:
 		p.finishLoading(t)
@@ -73,8 +73,8 @@ func (p *Plane) finishLoading(t *table) {
 	t.ready, t.loadedAt = true, p.now.Mono
 	p.loaded = append(p.loaded, t)
 	t.unsaved, t.foreign = 0, 0
-	for _, i := range t.latest {
-		if isForeign(&t.rows[i]) {
+	for r := range t.latest {
+		if isForeign(r) {
 			t.foreign++
 		}
 	}
@@ -144,20 +144,20 @@ func (p *Plane) readNote(t *table, at shelf.Offset, note []byte) {
 
 // makeRoom says whether another old shelf may be loaded. Those that have had some beats make way, so that no link can keep one for ever.
 func (p *Plane) makeRoom() bool {
-	rows := 0
+	rows, most := 0, p.memoryFor(coldRows)
 	for _, t := range p.loaded {
 		if !p.recent(t.epoch) {
 			rows += len(t.rows)
 		}
 	}
 	p.unloadIf(func(t *table) bool {
-		leaves := rows > coldRows && !p.recent(t.epoch) && p.now.Mono > t.loadedAt+3*beat
+		leaves := rows > most && !p.recent(t.epoch) && p.now.Mono > t.loadedAt+3*beat
 		if leaves {
 			rows -= len(t.rows)
 		}
 		return leaves
 	})
-	return rows <= coldRows
+	return rows <= most
 }
 
 func (p *Plane) unloadIf(leaves func(*table) bool) {

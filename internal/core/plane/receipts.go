@@ -88,7 +88,7 @@ func (p *Plane) logReceipt(t *table, receipt rules.Receipt, names []Name) {
 			p.Disk.Await()
 		}
 		delete(p.asking, name)
-		p.leave(t, int(t.latest[name]))
+		p.leave(t, t.indexOf(name))
 	}
 }
 

@@ -4,7 +4,6 @@ package plane
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -36,11 +35,7 @@ type summary struct {
 }
 
 type contents struct {
-	rows []row
-	// ways has a hint for each row, so that the lanes of 66 links can pass over most rows cheaply.
-	ways []way
-	// latest has the last row of each report, which has the marks of all its rows.
-	latest   map[Name]int32
+	rowList
 	used     map[allowance]int32
 	own      []int32 // the first rows of own reports that are sent
 	held     int     // own reports, sent or not
@@ -54,15 +49,6 @@ type contents struct {
 	ready            bool
 	loadedAt, usedAt time.Duration
 	lastReceipt      store.Mark
-}
-
-type row struct {
-	name   Name
-	places places
-	marks  Marks
-	at     shelf.Offset // of its entry
-	sum    uint64       // of the rows up to this one
-	told   uint64       // the seats of the mates that have named it in their present sessions
 }
 
 type heldReceipt struct {
@@ -81,28 +67,6 @@ const (
 	marksNote   = 1 // var version ‖ var marks ‖ a name
 	receiptNote = 2 // var version ‖ a Receipt's body
 )
-
-// cursorAt returns that of the first so many rows.
-func (c *contents) cursorAt(rows int) Cursor {
-	if rows == 0 {
-		return Cursor{}
-	}
-	return Cursor{rows, c.rows[rows-1].sum}
-}
-
-func (c *contents) find(name Name) *row {
-	if i, found := c.latest[name]; found {
-		return &c.rows[i]
-	}
-	return nil
-}
-
-func (c *contents) push(r row, w way) {
-	const odd = 0x9e3779b97f4a7c15 // Multiplying makes the order count.
-	r.sum = c.cursorAt(len(c.rows)).Sum*odd + binary.LittleEndian.Uint64(r.name[:]) + uint64(r.marks)
-	c.latest[r.name] = int32(len(c.rows))
-	c.rows, c.ways = append(c.rows, r), append(c.ways, w)
-}
 
 func (p *Plane) search(epoch uint64) (int, bool) {
 	return slices.BinarySearchFunc(p.tables, epoch, func(t *table, epoch uint64) int { return cmp.Compare(t.epoch, epoch) })
