@@ -84,9 +84,9 @@ func TestACertificateSignsWhoIsSound(t *testing.T) {
 	}
 }
 
-// Two of nine leave in epoch 4.
-func TestOnlyAHandoverHeadDoesWithoutThoseWhoAreWrittenOff(t *testing.T) {
-	n := rulestest.New(9)
+// Two of eight leave in epoch 4.
+func TestOnlyAHandoverHeadDoesWithHalfAfterAWriteOff(t *testing.T) {
+	n := rulestest.New(8)
 	ids := n.Roster.IDs()
 	for _, tc := range []struct {
 		writesOff bool
@@ -95,7 +95,8 @@ func TestOnlyAHandoverHeadDoesWithoutThoseWhoAreWrittenOff(t *testing.T) {
 		signers   []roster.ID
 		valid     bool
 	}{
-		{true, rules.HandoverHead, 4, ids[:3], true},
+		{true, rules.HandoverHead, 4, ids[:4], true},
+		{true, rules.HandoverHead, 4, ids[:3], false},
 		{true, rules.HandoverHead, 4, ids[5:], false},
 		{true, rules.HandoverHead, 3, ids[:4], false},
 		{false, rules.HandoverHead, 40, ids[:4], false},
@@ -105,7 +106,7 @@ func TestOnlyAHandoverHeadDoesWithoutThoseWhoAreWrittenOff(t *testing.T) {
 	} {
 		n.Later = []*roster.Roster{n.Next(4, func(d *roster.Draft) {
 			d.WritesOff = tc.writesOff
-			for _, id := range ids[7:] {
+			for _, id := range ids[6:] {
 				rulestest.Must(0, d.Leave(id))
 			}
 		}).Roster}

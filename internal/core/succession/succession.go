@@ -1,7 +1,7 @@
 // Package succession knows which roster versions have begun. See docs/protocol-rosters.md.
 //
-// Invariant: a version begins only once a majority of its predecessor's witnesses have signed that they will
-// make no more heads. So two versions never both keep peers current, unless the authorities have written off members who still run.
+// Invariant: a version begins only once half or more of its predecessor's witnesses have signed that they will
+// make no more heads. So two versions never both keep peers current, unless the authorities have written off most members, and those still run.
 //
 // Any certified head proves that its own version has begun, since no honest witness signs before it knows that.
 // A handover or closing head proves it of the next version too. The package checks no signature.
@@ -27,6 +27,8 @@ type Succession struct {
 	// proved is the latest version that begins in its first epoch, or has begun. inForce is the latest that has.
 	proved, inForce uint64
 	beginnings      map[uint64]Beginning // by version
+	// lastHeadIn is the latest epoch of any head.
+	lastHeadIn uint64
 	// compared is the versions that were proved and due when write-offs were last sought. That reads whole rosters.
 	compared [2]uint64
 }
@@ -35,7 +37,7 @@ type Succession struct {
 type Beginning struct {
 	// After is the last epoch in which an earlier version may have had a head.
 	After uint64
-	// ByWriteOff says that too few signed for it without those whom the authorities have written off.
+	// ByWriteOff says that no majority signed for it.
 	ByWriteOff bool
 }
 
@@ -71,6 +73,7 @@ func (s *Succession) Take(head rules.Update, byWriteOff bool) {
 	if s.rosters.Version(head.Version) == nil {
 		return
 	}
+	s.lastHeadIn = max(s.lastHeadIn, head.Epoch)
 	signedBy := s.genesis.EpochAt(head.Time.Add(params.Fresh)) // Its signers' clocks may have been ahead of it.
 	s.begin(head.Version, Beginning{After: signedBy})
 	if next := s.rosters.Version(head.Version + 1); next != nil && proves(head.Proposal) == next.Version {
@@ -90,12 +93,13 @@ func (s *Succession) begin(version uint64, b Beginning) {
 
 // Advance moves on to the clock's epoch. Two kinds of version end without a head, since nobody may be left
 // to sign or check one: those that have left the chain, and those of which most members have been written off.
+// Such members were not gone when the write-off was made if they have had a head since, so it waits until they have been silent for a version's notice.
 func (s *Succession) Advance(epoch uint64) {
 	oldest, due := s.rosters.Oldest().Version, s.rosters.At(epoch).Version
 	if s.proved < oldest {
 		s.begin(oldest, Beginning{After: epoch})
 	}
-	for s.proved < due && s.compared != [2]uint64{s.proved, due} {
+	for s.proved < due && epoch >= s.lastHeadIn+roster.Notice && s.compared != [2]uint64{s.proved, due} {
 		s.compared = [2]uint64{s.proved, due}
 		last := s.rosters.Version(s.proved)
 		if slices.ContainsFunc(s.rosters.Below(due+1), func(later *roster.Roster) bool { return rules.WritesOffMost(later, last) }) {

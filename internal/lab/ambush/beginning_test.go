@@ -95,15 +95,18 @@ func TestAWriteOffBeginsTheVersionsBeforeItToo(t *testing.T) {
 
 // The four of nine that run are most of the new version. The rest might be at work behind a cut.
 func TestOnlyAWriteOffLetsAVersionBeginWithoutMostOfTheLast(t *testing.T) {
-	for _, writesOff := range []bool{false, true} {
-		t.Run(fmt.Sprint("write-off: ", writesOff), func(t *testing.T) {
+	for name, tc := range map[string]struct {
+		dropped           int
+		writesOff, begins bool
+	}{"two leave": {2, false, false}, "two are written off": {2, true, false}, "five leave": {5, false, false}, "five are written off": {5, true, true}} {
+		t.Run(name, func(t *testing.T) {
 			w := newTown(t, 9, 20*time.Second)
 			gone, rest := span(0, 5), span(5, 9)
 			w.kill(gone...)
-			w.giveVersion(without(w.Network, 4, writesOff, 0, 1), rest...)
+			w.giveVersion(without(w.Network, 4, tc.writesOff, gone[:tc.dropped]...), rest...)
 			w.runIntoEpoch(3)
 			began := w.within(20*w.Genesis.Epoch, func() bool { return w.countStale(rest...) < len(rest) })
-			if began != writesOff || began && w.epoch() != 4 {
+			if began != tc.begins || began && w.epoch() != 4 {
 				t.Errorf("in epoch %d, some peer is current: %v", w.epoch(), began)
 			}
 		})
