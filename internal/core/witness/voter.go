@@ -155,6 +155,8 @@ func (w *Witness) mayJudge(head rules.Proposal) bool {
 		return false
 	case head.Jury < rules.ClosingHead && len(v.Later) > 0 && (w.closed || head.Epoch >= v.Later[0].FromEpoch):
 		return false
+	case head.Jury < rules.ClosingHead && book.MayHaveHandedOver:
+		return false
 	case !book.Stores(), !book.Holds(head):
 		return false
 	case !book.Verdict.SoundFor(head.Epoch) && !book.CaughtUp():

@@ -1,13 +1,14 @@
 package ambush
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 )
 
 // turncoat is the member that gets a version on one side of a cut, and comes back without it on the other.
@@ -55,10 +56,54 @@ func TestAMemberHandsOverToNoVersionThatItCouldNotKeep(t *testing.T) {
 	})
 }
 
+// backup is snapshot for a node that notices, as a real one does, that its folder is a copy or else that it has rebooted.
+func (w *world) backup(id roster.ID, isCopy bool) (restore func()) {
+	p := newNode(id, w.Key(id), w.Roster)
+	p.log, p.backup, p.restored, p.rebooted = w.backUp([]roster.ID{id})[id], 1, isCopy, !isCopy
+	return func() { w.replace(p) }
+}
+
 func TestAMemberThatIsRestoredFromBeforeItsHandoverRevivesNoOldVersion(t *testing.T) {
-	if knownbug.Open(t, "K210", `the old side says map\[not_popular`) {
-		return
+	for name, isCopy := range map[string]bool{"a copy": true, "a snapshot": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t, 7, 20*time.Second)
+			w.forgetAHandover(w.backup(turncoat, isCopy))
+		})
 	}
+}
+
+// The second start finds the disk as the first left it.
+func TestAFurtherRestartHidesNoForgottenHandover(t *testing.T) {
+	for _, epochs := range []int{0, 7} {
+		t.Run(fmt.Sprint("after ", epochs, " epochs"), func(t *testing.T) {
+			w := newTown(t, 7, 20*time.Second)
+			restore := w.backup(turncoat, true)
+			w.forgetAHandover(func() {
+				restore()
+				w.run(time.Second + time.Duration(epochs)*w.Genesis.Epoch)
+				w.peers[turncoat].restored = false
+				w.restart(turncoat)
+			})
+		})
+	}
+}
+
+func TestARebootedBareMajorityAnswersOnceOneMoreIsBack(t *testing.T) {
 	w := newTown(t, 7, 20*time.Second)
-	w.forgetAHandover(w.snapshot(turncoat))
+	w.kill(4, 5, 6)
+	w.backup(0, false)()
+	w.runEpochs(6)
+	w.restart(4)
+	w.awaitDenials((rules.Retain+2)*w.Genesis.Epoch, span(0, 5)...)
+}
+
+func TestAMajorityGoesOnAfterARebootWhileUnderTwoFifthsAreAway(t *testing.T) {
+	for members, up := range map[int]roster.ID{3: 2, 4: 3, 6: 4, 8: 5} {
+		t.Run(fmt.Sprint(up, " of ", members), func(t *testing.T) {
+			w := newTown(t, members, 20*time.Second)
+			w.kill(span(up, roster.ID(members))...)
+			w.backup(0, false)()
+			w.awaitDenials((rules.Retain+2)*w.Genesis.Epoch, span(0, up)...)
+		})
+	}
 }
