@@ -68,15 +68,16 @@ func barAbove(liars int, r *roster.Roster) int {
 }
 
 // lingers is for how many epochs of a version a count may have claims by the members of the one before. Nobody can
-// tell from the rosters whether it began late, so they allow for Handover epochs. For a later one, see WentOn.
+// tell from the rosters whether it began late, so they allow for Handover epochs.
 const lingers = Handover + Hold - 1
 
-// Bars has the Bar of each epoch. It never changes. The zero value takes every entry for popular.
+// Bars has the Bar of each epoch, under each version. It never changes. The zero value takes every entry for popular.
+//
+// Invariant: no later version changes an entry's bar, however late it comes. A jury counts no claim by a later version's newcomer: see JoinedAfter.
 type Bars struct {
-	steps []barStep
-	// floor is the least bar from its epoch on, until floorEnds.
-	floor     barStep
-	floorEnds uint64
+	// steps has those of the versions from oldest on.
+	steps  [][]barStep
+	oldest uint64
 }
 
 type barStep struct {
@@ -88,7 +89,16 @@ type barStep struct {
 const unknownBar = math.MaxInt
 
 // BarsOf returns the bars under some roster versions, which follow each other.
-func BarsOf(g *genesis.Genesis, versions []*roster.Roster) (b Bars) {
+func BarsOf(g *genesis.Genesis, versions []*roster.Roster) Bars {
+	b := Bars{oldest: versions[0].Version}
+	for i := range versions {
+		b.steps = append(b.steps, stepsOf(g, versions[:i+1]))
+	}
+	return b
+}
+
+// stepsOf returns the bars of the last of some versions.
+func stepsOf(g *genesis.Genesis, versions []*roster.Roster) (steps []barStep) {
 	changes := []uint64{0}
 	for _, r := range versions {
 		changes = append(changes, r.FromEpoch, r.FromEpoch+lingers)
@@ -99,15 +109,9 @@ func BarsOf(g *genesis.Genesis, versions []*roster.Roster) (b Bars) {
 		if bar > 0 && !KnowsBar(versions[0], epoch) {
 			bar = unknownBar
 		}
-		b.steps = append(b.steps, barStep{epoch, bar})
+		steps = append(steps, barStep{epoch, bar})
 	}
-	return b
-}
-
-// WentOn returns the bars if the juries of the last of some versions may have listed from one epoch until another, though later versions were due.
-func (b Bars) WentOn(g *genesis.Genesis, versions []*roster.Roster, from, until uint64) Bars {
-	b.floor, b.floorEnds = barStep{from, BarsOf(g, versions).At(until)}, until+1
-	return b
+	return steps
 }
 
 // KnowsBar says whether the bar of an epoch follows from the versions since one.
@@ -126,45 +130,53 @@ func governingIn(versions []*roster.Roster, epoch uint64) int {
 
 // Known says whether an entry's status is certain. If not, it is shown as reported.
 func (b Bars) Known(e Entry) bool {
-	return e.Item.Scheme() != evidence.Claim || b.At(e.CountedIn) != unknownBar
+	return e.Item.Scheme() != evidence.Claim || b.Of(e) != unknownBar
 }
 
-// At returns the bar for what is counted in an epoch.
-func (b Bars) At(countedIn uint64) int {
-	least := 0
-	if b.floor.fromEpoch <= countedIn && countedIn < b.floorEnds {
-		least = b.floor.bar
+// At returns the bar for what is counted in an epoch, under the version that is due.
+func (b Bars) At(countedIn uint64) int { return b.Of(Entry{CountedIn: countedIn}) }
+
+// Of returns the bar for an entry's epoch and version.
+func (b Bars) Of(e Entry) int {
+	if len(b.steps) == 0 {
+		return 0
 	}
-	for _, step := range slices.Backward(b.steps) {
-		if step.fromEpoch <= countedIn {
-			return max(least, step.bar)
+	if e.Version != 0 && e.Version < b.oldest {
+		return b.steps[0][0].bar // It is unknown, unless any claims are trusted.
+	}
+	steps := b.steps[len(b.steps)-1]
+	if e.Version != 0 {
+		steps = b.steps[e.Version-b.oldest]
+	}
+	for _, step := range slices.Backward(steps) {
+		if step.fromEpoch <= e.CountedIn {
+			return step.bar
 		}
 	}
 	return 0
 }
 
 // Reported says whether an entry is below its bar. Every status that is shown anywhere comes from here.
-func (b Bars) Reported(e Entry) bool { return e.below(b.At(e.CountedIn)) }
+func (b Bars) Reported(e Entry) bool { return e.below(b.Of(e)) }
 
 func (e Entry) below(bar int) bool { return e.Count < bar && e.Item.Scheme() == evidence.Claim }
 
-// Reported is [Bars.Reported] by the rosters that this version knows.
+// Reported is [Bars.Reported] for what this version's juries list.
 func (v *Version) Reported(e Entry) bool {
 	return e.below(barIn(v.Genesis, v.known(), e.CountedIn))
 }
 
-// known returns the rosters that this version knows, in order.
+// known returns this version's roster, after the earlier ones that it knows.
 func (v *Version) known() []*roster.Roster {
 	if v.Previous == nil {
-		return append([]*roster.Roster{v.Roster}, v.Later...)
+		return []*roster.Roster{v.Roster}
 	}
-	return slices.Concat(v.Earlier, []*roster.Roster{v.Previous, v.Roster}, v.Later)
+	return slices.Concat(v.Earlier, []*roster.Roster{v.Previous, v.Roster})
 }
 
 // barRung returns the most reports, up to so many, that just prove one of this version's bars; or 0.
 func (v *Version) barRung(reports int) (rung int) {
 	known := v.known()
-	known = known[:len(known)-len(v.Later)]
 	for span := known[governingIn(known, Before(v.Roster.FromEpoch, lingers)):]; len(span) > 0; span = span[1:] {
 		bar := int64(Bar(v.Genesis, span...))
 		if enough := int((bar*int64(v.Roster.Sizes.RatePPM) + roster.Million - 1) / roster.Million); enough <= reports {

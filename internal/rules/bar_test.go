@@ -101,13 +101,25 @@ func TestTheBarFollowsTheRosters(t *testing.T) {
 		for epoch, bar := range map[uint64]int{9: tc.want[0], 10: tc.want[1], 22: tc.want[1], 23: tc.want[2]} {
 			for count, want := range map[int]bool{bar - 1: true, bar: false} {
 				e := rules.Entry{Item: rulestest.ItemOf(evidence.Claim, 1), Count: count, CountedIn: epoch}
-				if bars.Reported(e) != want || first.Reported(e) != want || second.Reported(e) != want {
+				if bars.Reported(e) != want || second.Reported(e) != want {
 					t.Errorf("%s: %d claims in epoch %d: want reported = %v, at a bar of %d", tc.name, count, e.CountedIn, want, bars.At(e.CountedIn))
+				}
+				e.Version = 1
+				if old := count < tc.want[0]; bars.Reported(e) != old || first.Reported(e) != old {
+					t.Errorf("%s: the first version lists %d claims in epoch %d: want reported = %v", tc.name, count, e.CountedIn, old)
 				}
 				if e.Item = rulestest.Item(1); bars.Reported(e) {
 					t.Errorf("%s: a listing by stamps is only reported", tc.name)
 				}
 			}
 		}
+	}
+}
+
+// Its bar does not allow for them.
+func TestAVersionCountsNoClaimByALaterOnesNewcomer(t *testing.T) {
+	v := rulestest.NewDistrustful(sigtest.Backend{}, 12)
+	if v.JoinedAfter(evidence.Claim, 11, 5) || !v.JoinedAfter(evidence.Claim, 12, 5) {
+		t.Error("it does not count just its own members")
 	}
 }

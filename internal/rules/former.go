@@ -71,7 +71,7 @@ func (v *Version) isBack(id roster.ID, key sig.PublicKey, epoch uint64) bool {
 
 // JoinedAfter says whether a holder's claims are of no use to a proof of an epoch, since the bar of that epoch does not allow for it.
 func (v *Version) JoinedAfter(scheme evidence.Scheme, holder roster.ID, countedIn uint64) bool {
-	if scheme != evidence.Claim || countedIn >= v.Roster.FromEpoch {
+	if scheme != evidence.Claim || countedIn >= v.Roster.FromEpoch && holder < v.Roster.NextID {
 		return false
 	}
 	known := v.known()

@@ -35,7 +35,6 @@ func (v *Version) keysOf(id roster.ID) (keys tenures) {
 	}
 	// A roster with no window names no former keys.
 	rosters := v.known()
-	rosters = rosters[:len(rosters)-len(v.Later)]
 	for i, after := range rosters[1:] {
 		had, was := rosters[i].Key(id)
 		has, _ := after.Key(id)

@@ -52,7 +52,7 @@ func NoteHash(name evidence.Item) uint64 {
 // SummaryOf returns that of an update with entries.
 func SummaryOf(p Proposal, bars Bars) Summary {
 	s := Summary{TimeMS: p.Time.UnixMilli(), Notes: make([]Note, len(p.Entries))}
-	for i, e := range p.Entries {
+	for i, e := range p.Listed() {
 		if bars.Reported(e) {
 			e.Item = ReportedMark + e.Item
 		}

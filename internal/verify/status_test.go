@@ -158,3 +158,25 @@ func TestAReseedEndsTheOldJuriesAtOnce(t *testing.T) {
 		}
 	}
 }
+
+// Version 2 admits forty more, and is due in epoch 2. It reaches the members only after epoch 3.
+func TestALateVersionChangesNoCertificatesStatus(t *testing.T) {
+	w := rulestest.NewDistrustful(sig.NewEd25519(), 40)
+	second := w.Next(2, func(d *roster.Draft) {
+		for i := range byte(40) {
+			key := sig.FromSeed([32]byte{9, i})
+			d.Join(key.Public(), w.Network.VoteKey(key), fmt.Sprintf("joiner%d.invalid:7400", i))
+		}
+	})
+	entry, jury := rules.Entry{Item: rulestest.ItemOf(evidence.Claim, 1), Count: 20, CountedIn: 3}, w.Juries(3)[0]
+	update := w.UpdateBy(w.Proposal(w.Genesis.StartOf(3), entry), jury.Majority())
+	file := answer.Certificate(client.Standing{}, w.Network.ID, rules.Bars{}, peer.Certificate{Entry: entry, Update: update, Jury: jury})
+	for want, inForce := range map[string]*client.HeadCertificate{client.Popular: new(head(w, 3, 23, 0)), client.Reported: nil} { // Earlier releases gave no head.
+		for _, file.Status = range []string{client.Popular, client.Reported} {
+			file.InForce = inForce
+			if _, err := verifyUnder(file, w, second); (err == nil) != (file.Status == want) {
+				t.Errorf("a certificate that is %s says %s: %v", want, file.Status, err)
+			}
+		}
+	}
+}

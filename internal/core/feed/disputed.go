@@ -203,5 +203,6 @@ func (f *Feed) read(r *record) rules.Update {
 		m.Body, _ = f.disk.Read(r.name.Epoch, r.aside)
 	}
 	u, _ := rules.ReadUpdate(m)
+	u.Entries = u.Listed()
 	return u
 }

@@ -17,7 +17,7 @@ import (
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
-// summed is the name of an update's summary, and the bars by which that was made. A late roster version can change those.
+// summed is the name of an update's summary, and the bars by which that was made. Those become unknown if many versions come at once.
 type summed struct {
 	ref  rules.Ref
 	bars [rules.Window + 1]int
@@ -93,7 +93,7 @@ func (f *Feed) beyond(parent *record, head rules.Proposal) (added []*record) {
 func (f *Feed) refOf(r *record) rules.Ref {
 	var now summed
 	for age := range now.bars {
-		now.bars[age] = f.List.Bars().At(rules.Before(r.name.Epoch, uint64(age)))
+		now.bars[age] = f.List.Bars().Of(rules.Entry{CountedIn: rules.Before(r.name.Epoch, uint64(age)), Version: r.name.Version})
 	}
 	if r.summed != nil && r.summed.bars == now.bars {
 		return r.summed.ref
@@ -105,7 +105,7 @@ func (f *Feed) refOf(r *record) rules.Ref {
 }
 
 func (f *Feed) summaryOf(r *record) rules.Summary {
-	p := rules.Proposal{Time: r.time, Entries: r.entries}
+	p := rules.Proposal{Period: r.name.Period, Time: r.time, Entries: r.entries}
 	if r.entries == nil || r.lean {
 		p = f.read(r).Proposal
 	}

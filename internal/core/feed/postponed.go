@@ -42,7 +42,7 @@ func (f *Feed) Postpone(now role.Moment, from roster.ID, m wire.Message, u rules
 	f.tookAt = now.Mono
 	name := u.Name()
 	trusted := slices.ContainsFunc(f.waiting[name], func(head *record) bool { return head.trusted })
-	if slices.ContainsFunc(u.Entries, adds) || f.postponed.bytes >= params.WaitingBytes {
+	if slices.ContainsFunc(u.Listed(), adds) || f.postponed.bytes >= params.WaitingBytes {
 		return trusted && !f.superseded(u.Period) && f.takeHashed(unchecked{m, from, 0}, name, u.Proposal)
 	}
 	f.postpone(name, unchecked{m, from, flow.Overhead + len(m.Body)})
@@ -58,9 +58,15 @@ func (f *Feed) takeHashed(m unchecked, name rules.Name, p rules.Proposal) bool {
 		return false
 	}
 	f.postpone(name, unchecked{m.Message, m.from, 0})
-	f.unsynced.Push(arrival{mark: f.disk.Appended(), update: rules.Update{Proposal: p}, name: name, came: f.tookAt, since: f.tookAt - params.OweAfter, trusted: true})
+	f.unsynced.Push(arrival{mark: f.disk.Appended(), update: unsigned(p), name: name, came: f.tookAt, since: f.tookAt - params.OweAfter, trusted: true})
 	f.taken++
 	return true
+}
+
+// unsigned returns an arrival's update, for a proposal whose certificate has not been checked.
+func unsigned(p rules.Proposal) rules.Update {
+	p.Entries = p.Listed()
+	return rules.Update{Proposal: p}
 }
 
 // ReplayHashed takes a HashedNote from the log.
@@ -68,7 +74,7 @@ func (f *Feed) ReplayHashed(m wire.Message) {
 	m.Kind, m.Body = wire.Update, slices.Clone(m.Body)
 	if u, err := rules.ReadUpdate(m); err == nil && f.records[u.Name()] == nil {
 		f.postpone(u.Name(), unchecked{m, f.owner.Self, 0})
-		f.show(arrival{update: rules.Update{Proposal: u.Proposal}, name: u.Name(), since: -params.OweAfter})
+		f.show(arrival{update: unsigned(u.Proposal), name: u.Name(), since: -params.OweAfter})
 	}
 }
 
@@ -93,7 +99,7 @@ func (f *Feed) enterPostponed(name rules.Name, since time.Duration, trusted bool
 	if len(u.Entries) > 0 && trusted && !f.superseded(u.Period) && f.takeHashed(m, name, u.Proposal) {
 		return
 	}
-	f.enter(arrival{update: rules.Update{Proposal: u.Proposal}, name: name, since: since, made: -params.Fresh, trusted: trusted})
+	f.enter(arrival{update: unsigned(u.Proposal), name: name, since: since, made: -params.Fresh, trusted: trusted})
 }
 
 // Resume gives back the update that was postponed first, to be taken as if it had just come. If it is false, it is fetched again.

@@ -3,8 +3,6 @@ package feed
 // This file says for how long a roster version's updates count, once the next version is due.
 
 import (
-	"slices"
-
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -18,12 +16,8 @@ func (f *Feed) superseded(p wire.Period) bool {
 func (f *Feed) noteCertified(head rules.Update) {
 	f.Succession.Take(head, false)
 	l := f.heads.of(head.Version)
-	if head.Jury == rules.ClosingHead || l.last != nil && !head.Time.After(l.last.Time) {
-		return
-	}
-	l.last = &head
-	if f.superseded(head.Period) {
-		f.setBars()
+	if head.Jury != rules.ClosingHead && (l.last == nil || head.Time.After(l.last.Time)) {
+		l.last = &head
 	}
 }
 
@@ -63,15 +57,4 @@ func (f *Feed) MayHaveUpdates(p wire.Period) bool {
 	return p.Epoch >= r.FromEpoch && (!ended || p.Epoch <= next.After+2*rules.Retain)
 }
 
-// setBars keeps a version's bar for as long as its juries have listed, however late the next one began.
-func (f *Feed) setBars() {
-	g, versions := f.owner.Genesis, f.owner.Rosters.Versions()
-	bars := rules.BarsOf(g, versions)
-	for i, next := range slices.Backward(versions[1:]) {
-		if last := f.lastHeadIn(next.Version - 1); last >= next.FromEpoch {
-			bars = bars.WentOn(g, versions[:i+1], next.FromEpoch, last+rules.Window)
-			break
-		}
-	}
-	f.List.SetBars(bars)
-}
+func (f *Feed) setBars() { f.List.SetBars(rules.BarsOf(f.owner.Genesis, f.owner.Rosters.Versions())) }

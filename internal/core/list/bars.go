@@ -10,8 +10,12 @@ import (
 func (l *List) SetBars(b rules.Bars) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	// A version that spreads late can change any entry's status, so readers of Changes must begin again.
-	if slices.ContainsFunc(l.epochs, func(t *table) bool { return b.At(t.epoch) != l.bars.At(t.epoch) }) {
+	// A bar is unknown once its versions have left the chain, so readers of Changes must then begin again.
+	moved := func(t *table) bool {
+		e := Entry{CountedIn: t.epoch, Version: t.version}
+		return b.Of(e) != l.bars.Of(e)
+	}
+	if slices.ContainsFunc(l.epochs, moved) {
 		l.changes, l.older, l.cursor, l.losses = nil, 0, l.cursor+1, l.losses+1
 	}
 	l.bars = b
@@ -37,10 +41,10 @@ func (l *List) outranks(a, b Entry) bool {
 	return a.Count > b.Count
 }
 
-// worth returns the highest count of some epoch that an entry makes needless. One that is only reported stands for none that is popular.
-func (l *List) worth(e Entry, countedIn uint64) int {
+// worth returns the highest count, under some bar, that an entry makes needless. One that is only reported stands for none that is popular.
+func (l *List) worth(e Entry, bar int) int {
 	if l.bars.Reported(e) {
-		return max(0, min(e.Count, l.bars.At(countedIn)-1))
+		return max(0, min(e.Count, bar-1))
 	}
 	return e.Count
 }

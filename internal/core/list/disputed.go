@@ -28,17 +28,18 @@ func (l *List) Withdraw(entries []Entry, others *List) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.losses++
-	before, lowered := map[evidence.Item]Entry{}, map[uint64]map[evidence.Item]Entry{}
+	before, lowered := map[evidence.Item]Entry{}, map[*table]map[evidence.Item]Entry{}
 	for _, e := range entries {
 		before[e.Item], _ = l.bestShown(keyOf(e.Item))
-		if lowered[e.CountedIn] == nil {
-			lowered[e.CountedIn] = map[evidence.Item]Entry{}
+		t := l.tableOf(e)
+		if lowered[t] == nil {
+			lowered[t] = map[evidence.Item]Entry{}
 		}
-		lowered[e.CountedIn][e.Item] = others.tableOf(e.CountedIn).entry(keyOf(e.Item))
+		lowered[t][e.Item] = others.tableOf(e).entry(keyOf(e.Item))
 	}
 	for i, t := range l.epochs {
-		if lowered[t.epoch] != nil {
-			l.epochs[i] = t.with(lowered[t.epoch])
+		if lowered[t] != nil {
+			l.epochs[i] = t.with(lowered[t])
 		}
 	}
 	for _, item := range slices.Sorted(maps.Keys(before)) {
@@ -69,7 +70,7 @@ func (l *List) Withdrawn(item evidence.Item) bool {
 
 // with returns a copy of a table in which some items have lower counts, or none.
 func (t *table) with(entries map[evidence.Item]Entry) *table {
-	c := newTable(t.epoch)
+	c := newTable(t.epoch, t.version)
 	for item := range t.items {
 		k := keyOf(item)
 		e, lowered := entries[item]

@@ -155,7 +155,7 @@ func (l *List) hasForgotten(countedIn uint64) bool {
 // coveredEarlier is covered for the entries that have lapsed.
 func (l *List) coveredEarlier(k key, countedIn, since uint64) (count int) {
 	for e := range l.lapsed.of(k.item, since) {
-		count = max(count, l.worth(e, countedIn))
+		count = max(count, l.worth(e, l.bars.At(countedIn)))
 	}
 	return count
 }

@@ -31,7 +31,7 @@ func (l *List) showLike(k key, e Entry) {
 		case e.Count <= 0, t.epoch > e.CountedIn && !l.prolongs(e.CountedIn):
 		case !l.bars.Reported(e), l.bars.Reported(t.entry(k)):
 			l.show(t, k, maxCount)
-		case t.epoch == e.CountedIn:
+		case t.isFor(e):
 			l.show(t, k, e.Count)
 		}
 	}

@@ -32,10 +32,10 @@ func keyOf(item evidence.Item) key { return key{item, maphash.String(seed, strin
 
 func (k key) tag() byte { return byte(k.hash) &^ 1 }
 
-// A table is one epoch's counts. It takes half the memory of a map, and has
+// A table is one epoch's counts under one roster version. It takes half the memory of a map, and has
 // next to nothing in it for the collector to follow. It only grows.
 type table struct {
-	epoch uint64
+	epoch, version uint64
 	// chunks have the items, each after its length, in the order of their coming.
 	chunks []string
 	last   strings.Builder // of the last chunk
@@ -73,9 +73,12 @@ func newSlot(place uint32, k key, count int) slot {
 	return slot(place)<<32 | slot(k.tag())<<24 | settled.bit() | shown.bit() | slot(min(count, maxCount))
 }
 
-func newTable(epoch uint64) *table {
-	return &table{epoch: epoch, slots: make([]slot, minSlots), lower: [stages]map[uint32]int{{}, {}}, lateBy: map[uint32]uint64{}}
+func newTable(epoch, version uint64) *table {
+	return &table{epoch: epoch, version: version, slots: make([]slot, minSlots), lower: [stages]map[uint32]int{{}, {}}, lateBy: map[uint32]uint64{}}
 }
+
+// isFor says whether an entry belongs in it.
+func (t *table) isFor(e Entry) bool { return t.epoch == e.CountedIn && t.version == e.Version }
 
 // find returns the item's slot, or the empty one where it belongs.
 func (t *table) find(k key) *slot {
@@ -93,7 +96,7 @@ func (t *table) find(k key) *slot {
 func (t *table) entry(k key) Entry { return t.entryIn(*t.find(k), k) }
 
 func (t *table) entryIn(s slot, k key) Entry {
-	e := Entry{Item: k.item, CountedIn: t.epoch}
+	e := Entry{Item: k.item, CountedIn: t.epoch, Version: t.version}
 	if s != 0 {
 		e.Count, e.LateBy = s.count(), t.lateBy[s.place()]
 	}

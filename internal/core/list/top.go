@@ -26,7 +26,7 @@ func (l *List) Top(match func(evidence.Item) bool, limit int) (top []Entry, matc
 				continue
 			}
 			e, listed := l.bestShown(keyOf(item))
-			if !listed || e.CountedIn != t.epoch {
+			if !listed || !t.isFor(e) {
 				continue // It is met in that epoch's table too.
 			}
 			if matches++; byRank(e, last) > 0 {

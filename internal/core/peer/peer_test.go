@@ -205,7 +205,7 @@ func (s *stage) lookup(c *transcript.Command, n *node) string {
 	if u.Version != s.net.Roster.Version {
 		return fmt.Sprintf("count %d, under roster %d", e.Count, u.Version)
 	}
-	if _, err := s.net.VerifyUpdate(s.net.Juries(u.Epoch)[u.Jury], u); err != nil || !slices.Contains(u.Entries, e) {
+	if _, err := s.net.VerifyUpdate(s.net.Juries(u.Epoch)[u.Jury], u); err != nil || !slices.Contains(u.Listed(), e) {
 		c.Fatalf("peer %d's certificate does not hold: %v", n.id, err)
 	}
 	return fmt.Sprintf("count %d, certified under roster %d", e.Count, u.Version)

@@ -263,6 +263,11 @@ func TestARebootedKeeperDoesNotVouchForItself(t *testing.T) {
 	k.peers[3].log = snapshot
 	k.reboot(3)
 	k.restart(4, 5, 6)
+	mute := k.Drop(scene.Across(0), scene.Not(scene.Heartbeats)) // The rebooted member signs heads only once it has heard a fourth other.
+	k.restart(0)
+	k.run(2 * time.Second)
+	k.kill(0)
+	mute.Lift()
 	k.wantNoneLow(10, 2)
 	k.reboot(k.Roster.IDs()...)
 	k.wantNoneLow(3, 2)

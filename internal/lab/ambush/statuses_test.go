@@ -113,8 +113,8 @@ func TestAHigherCountThatIsOnlyReportedHidesNoPopularOne(t *testing.T) {
 	}
 }
 
-// A peer lists an item as popular, and only then gets the version under which it is not.
-func TestAReaderOfChangesLearnsThatALateVersionHasMovedTheBar(t *testing.T) {
+// A peer lists an item as popular, and only then gets the version under which it would not be.
+func TestALateVersionThatTrustsLessChangesNoStatus(t *testing.T) {
 	w := newTown(t, 36, 20*time.Second)
 	item, l := w.item(evidence.Claim), w.peers[0].List()
 	w.runInto(3, time.Second)
@@ -122,9 +122,13 @@ func TestAReaderOfChangesLearnsThatALateVersionHasMovedTheBar(t *testing.T) {
 	w.wantListed(item, 0, 4)
 	cursor := l.Cursor()
 	w.change(w.Next(3, func(d *roster.Draft) { d.ChangePolicy(w.Genesis).Distrusts = genesis.AnyClaims }))
-	w.await("its new status", 2*w.Genesis.Epoch, func() bool { return w.verdicts(item, 0)[client.Reported] == 1 })
-	if changes, _, kept := l.Changes(cursor, 1); kept && len(changes) == 0 {
-		t.Error("a copy of the list still has the item as popular")
+	w.during(2*w.Genesis.Epoch, func() {
+		if got := w.verdicts(item, 0); got[client.Popular]+got[client.Stale] == 0 {
+			t.Fatalf("it says %v", got)
+		}
+	})
+	if _, _, kept := l.Changes(cursor, 1); !kept || !w.flagged(item, 0) {
+		t.Errorf("it says %v, and a copy of the list is still true: %v", w.verdicts(item, 0), kept)
 	}
 }
 

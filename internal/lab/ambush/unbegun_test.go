@@ -48,11 +48,8 @@ func TestATallyLacksNoReportThatIsSavedUnderAVersionWhichHasNotBegun(t *testing.
 
 // Four claims are popular among seven, and only reported among fourteen.
 func TestALateVersionLeavesPopularWhatTheOldOneListedSo(t *testing.T) {
-	if knownbug.Open(t, "K211", `after the heal they say map\[.*reported`) {
-		return
-	}
 	w := distrustful(t, 7)
-	old, _ := w.growBehindACut()
+	old, rest := w.growBehindACut()
 	item := w.claimAt(0)
 	w.deliver(item, old...)
 	w.await("the listing", w.Genesis.Epoch, func() bool { return w.flagged(item, old...) })
@@ -60,5 +57,31 @@ func TestALateVersionLeavesPopularWhatTheOldOneListedSo(t *testing.T) {
 	w.relink()
 	if w.within(w.Genesis.Epoch, func() bool { return w.someSay(client.Reported, item, old) }) {
 		t.Errorf("after the heal they say %v", w.verdicts(item, old...))
+	}
+	if all := slices.Concat(old, rest); !w.flagged(item, all...) {
+		t.Errorf("an epoch after the heal they say %v", w.verdicts(item, all...))
+	}
+}
+
+// The cut heals early in an epoch, so both versions list in it.
+func TestALateVersionLendsItsOwnListingsNoLowerBar(t *testing.T) {
+	w := distrustful(t, 7)
+	old, rest := w.growBehindACut()
+	all, early, late := slices.Concat(old, rest), w.claimAt(0), w.claimAt(0)
+	w.deliver(early, old...)
+	w.await("the update", 3*time.Second, func() bool { return w.certified(early, old...) })
+	w.parted = nil
+	w.relink()
+	w.deliver(late, rest[len(rest)-4:]...)
+	w.deliver(early, rest[0])
+	w.await("both listings", 2*w.Genesis.Epoch, func() bool {
+		if w.someSay(client.Popular, late, all) || w.someSay(client.Reported, early, all) {
+			t.Fatalf("of the old version's item they say %v, and of the new one's %v", w.verdicts(early, all...), w.verdicts(late, all...))
+		}
+		return w.flagged(early, all...) && w.verdicts(late, all...)[client.Reported] == len(all)
+	})
+	first, _ := w.peers[0].List().Lookup(early)
+	if second, _ := w.peers[0].List().Lookup(late); first.CountedIn != second.CountedIn {
+		t.Errorf("setting up: they are counted in epochs %d and %d", first.CountedIn, second.CountedIn)
 	}
 }
