@@ -11,8 +11,8 @@ import (
 // Two lying hosts drop their links in turn, each for less than its trial, so that never all twelve serve. Honest
 // hosts restart now and then. Unless the rotation goes on, liars inherit their places for good.
 func TestLyingHostsCannotStopTheRotation(t *testing.T) {
-	w := newWorld(t, 40)
-	lies := func(id roster.ID) bool { return id%3 == 2 } // 13 of 40
+	w := newWorld(t, 72)
+	lies := func(id roster.ID) bool { return id%3 == 2 } // 24 of 72
 	w.within(5*time.Second, "current", w.current)
 	// step is a tick in which the two liars that have served longest take turns to be down.
 	step := func() {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
@@ -58,7 +57,5 @@ func TestAFollowerOfManyMembersStopsDenyingWithinTheLongLease(t *testing.T) {
 }
 
 func TestAFollowerOfFortyMembersDeniesNoShownItemBehindLiars(t *testing.T) {
-	if !knownbug.Open(t, "U207", `it denies the item .* after the rest have shown it`) {
-		denyBehindLiars(t, 40, 13, shortLease)
-	}
+	denyBehindLiars(t, 40, 13, shortLease)
 }

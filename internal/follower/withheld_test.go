@@ -12,7 +12,7 @@ import (
 // and has fresh updates, but next to none of the list.
 func TestAFollowerIsNotCurrentUntilItHasTheList(t *testing.T) {
 	const updates = 3000 // ten minutes of a busy jury's
-	w := newWorld(t, 40)
+	w := newWorld(t, 72)
 	w.Tick(w.clock) // It draws its hosts.
 	hosts := w.hosts.ids()
 	var honest []*member
@@ -52,7 +52,7 @@ func TestAFollowerIsNotCurrentUntilItHasTheList(t *testing.T) {
 }
 
 func TestAFollowerThatWakesIsStaleUntilItHasWhatItMissed(t *testing.T) {
-	w := newWorld(t, 40)
+	w := newWorld(t, 72)
 	w.within(5*time.Second, "current", w.current)
 	w.clock = w.clock.Add(2500 * time.Millisecond)
 	w.give(w.update(1), w.members...)
@@ -64,7 +64,7 @@ func TestAFollowerThatWakesIsStaleUntilItHasWhatItMissed(t *testing.T) {
 
 // Its clock falls 6 s behind. At the start of an epoch it would then refuse updates.
 func TestAFollowerIsStaleWhileItsClockIsWrong(t *testing.T) {
-	w := newWorld(t, 40)
+	w := newWorld(t, 72)
 	w.within(5*time.Second, "current", w.current)
 	w.pass(10 * time.Second)
 	slow := w.clock
@@ -78,7 +78,7 @@ func TestAFollowerIsStaleWhileItsClockIsWrong(t *testing.T) {
 // Its hosts are on the smaller side of a cut, and then await members that have crashed. It never loses a link, and they have lost nothing.
 func TestAFollowerDoubtsWhileItsHostsAwaitTheAbsent(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
-		w := newWorld(t, 40)
+		w := newWorld(t, 72)
 		sure := func() bool { return w.current() && w.List().Doubt().Why == "" }
 		w.within(5*time.Second, "sure", sure)
 		w.stalled = true
@@ -102,7 +102,7 @@ func TestAFollowerDoubtsWhileItsHostsAwaitTheAbsent(t *testing.T) {
 
 // Nobody has lost anything, so a stall costs it no more than a comparison.
 func TestAFollowerIsSoonSureAfterAStall(t *testing.T) {
-	w := newWorld(t, 40)
+	w := newWorld(t, 72)
 	sure := func() bool { return w.current() && w.List().Doubt().Why == "" }
 	for range 3 {
 		w.within(10*time.Second, "sure", sure)
@@ -114,7 +114,7 @@ func TestAFollowerIsSoonSureAfterAStall(t *testing.T) {
 
 // It starts before its hosts have noticed their cut, so they vouch for it. It then has no epoch until that is over.
 func TestAFollowerThatStartsAsACutBeginsDoubtsWithItsHosts(t *testing.T) {
-	w := newWorld(t, 40)
+	w := newWorld(t, 72)
 	w.stalled = true
 	w.pass(15 * time.Second)
 	w.afterOutage = true
@@ -126,7 +126,7 @@ func TestAFollowerThatStartsAsACutBeginsDoubtsWithItsHosts(t *testing.T) {
 
 // The cut and the outage were too short for its list to be old. Half of its hosts may lie, so their word is not enough.
 func TestAFollowerThatMissedNoHeadDoubtsWithItsHosts(t *testing.T) {
-	w := newWorld(t, 40)
+	w := newWorld(t, 72)
 	sure := func() bool { return w.current() && w.List().Doubt().Why == "" }
 	w.within(5*time.Second, "sure", sure)
 	for _, id := range w.hosts.ids()[:Hosts/2] {
