@@ -107,6 +107,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [three-sites](three-sites.md) | this protocol on many machines, with loss of power, of disks and of a site |
 | [roster-change](roster-change.md) | what a roster change and a restart cost, filing mail ahead of a version, and handing over only the rest |
 | [handover](handover.md) | why a roster version begins by a handover head, and not by the clock |
+| [mending-the-handover](mending-the-handover.md) | write-offs that need half of the members, disks that forget a promise, whose bar judges an entry, and a follower's quorum |
 | [judging-absences](judging-absences.md) | a rule for who has the past, and why it was undone |
 | [promise-check-of-protocol-8](promise-check-of-protocol-8.md), [promise-check-of-protocol-7](promise-check-of-protocol-7.md), [promise-check-of-protocol-6](promise-check-of-protocol-6.md), [promise-check-to-958722a](promise-check-to-958722a.md) | every run of the checks from outside, and what each found |
 | [two-unexplained-failures](two-unexplained-failures.md) | a small jury that liars held, and a scene whose cores were full |

@@ -47,6 +47,8 @@ We had hoped to delete disputes, overdue reports, orphans and `rules.Handover` a
 
 ## What it costs
 
+Write-offs and bars have [changed since](mending-the-handover.md).
+
 - **Y63 lasts longer.** If most old members go down before they have a version, the rest are stale until those return or are written off, which the services do after three days. It was fifteen epochs, and old listings were still flagged meanwhile. That time limit was T27.
 - **D37 stays.** If written-off members run behind a cut, each side sees just what it would if the other were gone. A network must recover from that loss, so both must go on. The same holds after eight versions that one side has missed.
 - **`verify` is strict only from a version that requires protocol 8.** A true certificate of an earlier release is the very same bytes as U12's forgery. A mark in every new roster would have needed no vote, but would have changed every digest and seed, and made each version unreadable to nodes that have yet to upgrade.

@@ -319,6 +319,21 @@ See [the decision](handover.md).
 | `peer.TestOnlyAJuryOfTheRightTimeIsBelieved`, `rules.TestAVersionCertifiesUntilTheHandoverEnds` | The old juries' last epoch is two after the change, and not eleven. The second is `TestJuriesSitUntilTheyHaveFinishedTheirVersionsWork` |
 | `rules.TestAClosingHeadAwaitsLeaversUntilTheirEntriesHaveExpired` | A closing head now always takes its quorum, and needs no successor to be judged. `TestOnlyAHandoverHeadDoesWithoutThoseWhoAreWrittenOff` has the rule that replaces this one |
 
+### When its gaps were closed
+
+See [that decision](mending-the-handover.md).
+
+| test | what changed, and why |
+|---|---|
+| `TestASplitOverAVersionProlongsNoListingThatTheOldSideDenies` | Its drop is now a write-off, as every real one is |
+| `TestMembersThatAreWrittenOffBehindACutDenyNoListing` | Its mark is off, and it runs for 25 epochs. D37's mark is on the same scene with all five written off |
+| `TestOnlyAWriteOffLetsAVersionBeginWithoutMostOfTheLast`, `rules.TestOnlyAHandoverHeadDoesWithoutThoseWhoAreWrittenOff` | They wanted a minority to begin a version after two were written off, which is D37's scene. The first now forbids that, and wants the same epoch where all five are. The second is `…DoesWithHalfAfterAWriteOff` |
+| `TestAMemberThatIsRestoredFromBeforeItsHandoverRevivesNoOldVersion` | Its peer is told what a real node finds, a copy or a reboot. It was told neither |
+| `TestARebootedKeeperDoesNotVouchForItself` | Its four of seven are K210's, and are now stale. So that its tallies are still judged, a fifth member is heard for 2 s, by heartbeats alone |
+| `TestAReaderOfChangesLearnsThatALateVersionHasMovedTheBar` | It wanted `popular` to turn `reported`, which is K211. As `TestALateVersionThatTrustsLessChangesNoStatus` it wants the status, and the reader's copy, to stay true |
+| `rules.TestTheBarFollowsTheRosters` | The first version's entries keep its bar. The second's are judged as before |
+| `follower`'s tests of hosts, among 40 members | They have 72, since only there does a follower still choose hosts |
+
 ## For event time
 
 These are unchanged, and now run only in the default build. The streams build has [other rules](event-time.md), and the tests on the right.

@@ -65,7 +65,7 @@ func describeChanges(out io.Writer, g *genesis.Genesis, previous, r *roster.Rost
 	fmt.Fprintf(out, "  takes effect in epoch %d, at %s; submit it before %s\n", r.FromEpoch,
 		g.StartOf(r.FromEpoch).UTC().Format(time.RFC3339), g.StartOf(r.FromEpoch+1-roster.Notice).UTC().Format(time.RFC3339))
 	if r.WritesOff {
-		fmt.Fprintln(out, "  it is a write-off, and begins without waiting for the keys that it lacks; sign only if those are not at work behind a cut")
+		fmt.Fprintln(out, "  it is a write-off: if it lacks most members' keys it begins without waiting for them; sign only if those are not at work behind a cut")
 	}
 	describePolicyChanges(out, previous.PolicyUnder(g), r.PolicyUnder(g))
 	describeTrust(out, g, r)

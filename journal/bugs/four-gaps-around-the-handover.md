@@ -13,18 +13,18 @@ Those four were a quorum of the old version, and the other ten a quorum of the n
 **Fix.** The node tells the core which version is on its disk. A witness signs no handover or closing head until the next one is. The same run then had no denial, since the new version did not begin before the heal.
 Logging a record of the new version would have needed no new input. But the sync would then fail for good on a full disk, where a node now goes on and tries the roster again.
 
-## A restored member has forgotten its handover (K210, open)
+## A restored member has forgotten its handover (K210, fixed)
 
 The same, but the fourth member is restored from a backup that lacks the version: 483 of 7,045 lookups. It is unsound at first, as are the three, but all are sound after four epochs. That rule is about lost listings, which expire. A promise does not.
 
-No fix was tried. A member that notices a restore could sign nothing until it has heard enough others to meet every majority without itself: four of the other six. One that boots from a snapshot notices only a reboot, so there the rule would also stop a bare majority after any reboot.
+**Fix.** Such a member [signs nothing](../mending-the-handover.md#a-disk-that-forgets-a-promise-k210) until it has heard enough others to meet every majority without itself: four of the other six. That has a cost (K213), and leaves a little (K214).
 
-## A late version turns popular into reported (K211, open)
+## A late version turns popular into reported (K211, fixed)
 
 Four claims are popular among seven, and not among fourteen. An entry has an epoch and no version, so the bar goes by the version that was due in that epoch. `Bars.WentOn` keeps the old bar only where that is the higher.
 So what the old side showed as `popular` while the version waited is `reported` once it has that roster, and `verify` refuses the certificate that it gave. The listing is remembered as popular, so its mail scores 2 and not 3. The page on rosters had said that the old bar stands.
 
-No fix was tried. The old bar is safe only for what the old jury listed, so an entry would have to keep its version, or the bars would have to know in which epoch a version began.
+**Fix.** An entry [keeps its version](../mending-the-handover.md#whose-bar-judges-an-entry-k211).
 
 ## Reports are saved under a version that has not begun (K212, open in the old plane)
 

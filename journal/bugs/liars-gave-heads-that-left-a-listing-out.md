@@ -17,8 +17,8 @@
 **What failed.** Owing it at once left 0.8 s with true dates. But a hoarded head, shown to the voters and not to the proposer, then spoils any ballot: `TestHoardsShownToSomeJurorsMakeNobodyStale` failed. Owing what one has only voted for would be easier still to abuse.
 
 **What that left.** A head that is signed just before the update is named could be dated 4 s ahead, and is fresh for 9 s. In a sparse network a node cannot ask for a quorum of its neighbours: by arithmetic, with 38% out of play a fifth would be stale.
-[The long lease](../the-long-lease.md) closes that, but for followers of 13 to 65 members (U207), and epochs under 30 s (U208).
+[The long lease](../the-long-lease.md) closes that, but for epochs under 30 s (U208). Followers of 13 to 65 members (U207) [now link to all of them](../mending-the-handover.md#a-followers-quorum-u207).
 
 **Tests.** `TestNoHeadLeavesOutWhatAnEarlierOneNames`, `TestWhereAllAreNeighboursNobodyBehindLiarsDeniesAShownItem`, `TestHeadsThatAreDatedAheadLetNobodyDenyAShownItem`, `TestNobodyDeniesAShownItemThoughClocksAreAsFarApartAsTheyMayBe` (internal/lab/ambush), and `TestAFollowerOfFewMembersDeniesOnlyWhileItHearsAQuorum` (internal/follower).
 
-**Expected to fail:** `TestAFollowerOfFortyMembersDeniesNoShownItemBehindLiars` (U207), `TestNobodyDeniesAShownItemBehindLiarsThoughEpochsAreShort` (U208).
+**Expected to fail:** `TestNobodyDeniesAShownItemBehindLiarsThoughEpochsAreShort` (U208).

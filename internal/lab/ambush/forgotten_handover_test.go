@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 )
@@ -15,14 +16,17 @@ import (
 const turncoat = 3
 
 // forgetAHandover cuts three of seven off. The other four get a version that admits seven, and comeBack then starts the turncoat again beside the three.
+// Among another odd number, the turncoat is the one in the middle.
 func (w *world) forgetAHandover(comeBack func()) {
+	members := roster.ID(w.Roster.Len())
+	turncoat := members / 2
 	cut := func(side []roster.ID) {
 		w.parted = func(a, b roster.ID) bool { return slices.Contains(side, a) != slices.Contains(side, b) }
 		w.relink()
 	}
 	cut(span(0, turncoat))
 	next, keys := admitting(w.Network, w.epoch()+roster.Notice, 7)
-	w.giveVersion(next, 6)
+	w.giveVersion(next, members-1)
 	for _, key := range keys {
 		w.add(key, w.Roster, next.Roster)
 	}
@@ -30,7 +34,7 @@ func (w *world) forgetAHandover(comeBack func()) {
 	if w.peers[turncoat].Roster(2) == nil {
 		w.Fatal("setting up: the version has not spread")
 	}
-	old, rest := span(0, turncoat+1), span(turncoat+1, 14)
+	old, rest := span(0, turncoat+1), span(turncoat+1, members+7)
 	cut(old)
 	comeBack()
 	w.runEpochs(8)
@@ -86,6 +90,30 @@ func TestAFurtherRestartHidesNoForgottenHandover(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestABackupRevivesNoOldVersionAmongThree(t *testing.T) {
+	w := newTown(t, 3, 20*time.Second)
+	w.forgetAHandover(w.backup(1, true))
+}
+
+// The two see just what they would after a reboot, beside a silent liar.
+func TestASnapshotRevivesNoOldVersionAmongThree(t *testing.T) {
+	if !knownbug.Open(t, "K214", `the old side says map\[not_popular`) {
+		w := newTown(t, 3, 20*time.Second)
+		w.forgetAHandover(w.backup(1, false))
+	}
+}
+
+// The four see just what they would beside a turncoat.
+func TestABareMajorityGoesOnAfterAReboot(t *testing.T) {
+	if knownbug.Open(t, "K213", `the peers say map\[stale:4\]`) {
+		return
+	}
+	w := newTown(t, 7, 20*time.Second)
+	w.kill(4, 5, 6)
+	w.backup(0, false)()
+	w.awaitDenials((rules.Retain+2)*w.Genesis.Epoch, span(0, 4)...)
 }
 
 func TestARebootedBareMajorityAnswersOnceOneMoreIsBack(t *testing.T) {
