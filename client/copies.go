@@ -19,6 +19,7 @@ type Copy struct {
 	NotedAt   time.Time `json:"noted_at,omitzero" doc:"When the node learnt of it, if that was later."`
 	Status    string    `json:"status" doc:"What was said of it then."`
 	Keys      []string  `json:"keys,omitempty" doc:"Those whose listing would mark it, in hex."`
+	Words     string    `json:"words,omitempty" doc:"Its copy key, if it is signed or personal, so that only reports of spam can mark it. Otherwise that is the first of its keys."`
 	ScoredBy  string    `json:"scored_by,omitempty" doc:"The key that gave it a score, if any did."`
 	Exempt    bool      `json:"exempt,omitempty" doc:"It is now cleared, or allowed by a fingerprint, so no listing would mark it."`
 	WasExempt bool      `json:"was_exempt,omitempty" doc:"It is not exempt now, but an earlier answer said so of a copy with its words."`

@@ -35,6 +35,12 @@ type Message struct {
 	Whole        Hex      `json:"exact,omitempty" doc:"A digest of its words, links and files, from which the node makes its key in the count of spam reports."`
 	Outline      Hex      `json:"whole,omitempty" doc:"A digest of its words, linked domains and some files, under which listings, clearings and allow entries may have been stored. Beside exact it refuses nothing, and is reported only if the message is bare."`
 	Bare         bool     `json:"bare,omitempty" doc:"It has no number, file, address or link that only exact covers."`
+	Template     Hex      `json:"template,omitempty" doc:"The digest of exact, but without what may name a reader in its links. Reports of it make a message spam, and refuse nothing."`
+	Network      Hex      `json:"network,omitempty" doc:"Eight bytes that stand for the network of the stranger who delivered it."`
+	Mailer       Hex      `json:"mailer,omitempty" doc:"Eight bytes that stand for the shape of its header."`
+	Answers      Hex      `json:"answers,omitempty" doc:"Eight bytes that stand for the Message-ID that it answers."`
+	ByList       bool     `json:"by_list,omitempty" doc:"Its header says that a mailing list has passed it on, so its network and mailer are not its author's."`
+	Tailored     bool     `json:"tailored,omitempty" doc:"It is spared only for its text, and is not automatic mail. Reports can make it spam, but never have it refused."`
 	Spared       bool     `json:"spared,omitempty" doc:"It may be one person's mail, as a bounce or a code is. Its keys are not reported, and only hint."`
 	Reply        bool     `json:"reply,omitempty" doc:"It names a message that it answers, and is not automatic. Its traits are learnt as stock, and not looked up."`
 	From         string   `json:"from,omitempty" doc:"The address of the author, if there is exactly one."`

@@ -1,97 +1,116 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"text/tabwriter"
 	"time"
 	"unicode"
 
 	"github.com/spf13/cobra"
 
-	"tallyfold.org/tallyfold/internal/mail/mailbox"
+	"tallyfold.org/tallyfold/internal/mail/judge"
 	"tallyfold.org/tallyfold/internal/mail/replay"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/node/access"
 )
 
 func newReplay() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "replay MAILBOX...",
-		Short: "Show the campaigns in your own mail, and what would have been marked",
-		Long: `Show the campaigns in your own mail, and what would have been marked.
+		Short: "Show what your Inbox and your Junk would have scored, and the campaigns in them",
+		Long: `Show what your Inbox and your Junk would have scored, and the campaigns in them.
 
 A MAILBOX is an mbox file, a Maildir, or a folder of those or of single messages. It is only read,
 and neither a node nor the network is used. Each message stands for a copy that another relay got.
-As in a small network with the default settings, four copies list a text if they come within a window of
-a week, and it is then marked for seven days. A network also sees the copies that you did not get.
+As in a small network with the default settings, four copies list a key if they come within a window of
+a week, and it then scores for seven days. A network also sees the copies that you did not get.
+
+Junk is what is in a folder with a name such as Junk or Spam. Each such message is taken to be reported
+as it arrives. Sent mail is not scored. All else that is not deleted counts as the Inbox, and the earliest
+quarter of that seeds the relay.
 
 Senders become known as they would at a new relay. No signature is checked: a message counts as
 signed if your server's Authentication-Results says that DKIM passed for its author's domain.`,
-		Example: "  tallyfold replay ~/Maildir\n  tallyfold replay --marked /var/mail/postmaster",
-		Args:    cobra.MinimumNArgs(1),
+		Example: "  tallyfold replay ~/Maildir\n  tallyfold replay --scored inbox.mbox --junk unwanted.mbox",
 	}
-	rule := replay.Rule{Window: roster.MaxWindow}
-	cmd.Flags().IntVar(&rule.Copies, "copies", replay.NetworkCopies, "list a text once this many messages have had its key")
-	cmd.Flags().Var((*roster.WindowFlag)(&rule.Window), "window", "count as a network with this window does, in whole epochs of five minutes")
-	cmd.Flags().DurationVar(&rule.Within, "within", 0, "count the copies that are exactly this recent, instead")
+	flags, rule := cmd.Flags(), replay.Rule{Window: roster.MaxWindow}
+	flags.IntVar(&rule.Copies, "copies", replay.NetworkCopies, "list a text once this many messages have had its key")
+	flags.Var((*roster.WindowFlag)(&rule.Window), "window", "count as a network with this window does, in whole epochs of five minutes")
+	flags.DurationVar(&rule.Within, "within", 0, "count the copies that are exactly this recent, instead")
 	cmd.MarkFlagsMutuallyExclusive("window", "within")
-	top := cmd.Flags().Uint("top", 20, "how many campaigns to show")
-	marked := cmd.Flags().Bool("marked", false, "list every message that would have been marked, instead of the campaigns")
+	top := flags.Uint("top", 20, "how many campaigns to show")
+	marked := flags.Bool("marked", false, "list every message that would have been marked, instead of the campaigns")
+	scored := flags.Bool("scored", false, "list every message that would have had a score, instead of the campaigns")
+	cmd.MarkFlagsMutuallyExclusive("marked", "scored")
+	junk := flags.StringArray("junk", nil, "take all of this `mailbox` for Junk, whatever its name")
+	own := flags.StringSlice("own", nil, "the public `networks` of your own servers that have passed this mail on")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
-		if rule.Copies < 1 {
+		switch {
+		case len(paths)+len(*junk) == 0:
+			return errors.New("name a mailbox, as in `tallyfold replay ~/Maildir`")
+		case rule.Copies < 1:
 			return errors.New("--copies must be at least 1")
-		}
-		if rule.Within <= 0 && cmd.Flags().Changed("within") {
+		case rule.Within <= 0 && flags.Changed("within"):
 			return errors.New("--within must be above zero, such as 24h")
 		}
-		messages, err := readMailboxes(cmd.Context(), paths, cmd.ErrOrStderr())
+		ours, err := access.ParseNetworks(*own)
+		if err != nil {
+			return fmt.Errorf("--own: %w", err)
+		}
+		mail, err := replay.ReadFolders(cmd.Context(), paths, *junk, ours, cmd.ErrOrStderr())
 		if err != nil {
 			return err
 		}
-		replay.Run(messages, rule)
+		unreported := mail.Run(rule)
 		out := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-		printOutcomes(out, messages)
-		if *marked {
-			printMarked(out, messages)
-		} else {
-			printCampaigns(out, replay.Campaigns(messages, rule.Copies), rule.Copies, *top)
+		printOutcomes(out, mail.Received)
+		printScores(out, mail, unreported)
+		switch {
+		case *marked:
+			printMarked(out, mail.Received)
+		case *scored:
+			printScored(out, mail)
+		default:
+			printCampaigns(out, replay.Campaigns(mail.Received, rule.Copies), rule.Copies, *top)
 		}
 		return out.Flush()
 	}
 	return cmd
 }
 
-func readMailboxes(ctx context.Context, paths []string, progress io.Writer) (messages []*replay.Message, err error) {
-	var readBytes, totalBytes int64
-	for _, path := range paths {
-		size, err := mailbox.Bytes(path)
-		if err != nil {
-			return nil, err
+// printScores is given how many of the Inbox and of Junk score if nothing is reported.
+func printScores(out io.Writer, mail *replay.Folders, unreported [2]int) {
+	line := func(label string, counts [2]int) {
+		fmt.Fprint(out, label)
+		for i, folder := range [][]*replay.Message{mail.Inbox, mail.Junk} {
+			fmt.Fprintf(out, "\t%d\t%.2f%%", counts[i], 100*float64(counts[i])/float64(max(1, len(folder))))
 		}
-		totalBytes += size
+		fmt.Fprintln(out)
 	}
-	shown := time.Now()
-	read := func(m mailbox.Message) error {
-		messages = append(messages, replay.Read(m))
-		readBytes += int64(len(m.Raw))
-		if time.Since(shown) >= 2*time.Second {
-			shown = time.Now()
-			fmt.Fprintf(progress, "read %d messages, %d of %d MiB\n", len(messages), readBytes>>20, totalBytes>>20)
+	fmt.Fprintln(out, "\nSCORE\tSTATUS\tINBOX\t\tJUNK")
+	for _, f := range judge.Scores {
+		line(fmt.Sprintf("%v\t%s", f.Score, f.Status), mail.Count(func(m *replay.Message) bool { return m.Finding.Status == f.Status }))
+	}
+	line("0\t", mail.Count(func(m *replay.Message) bool { return m.Finding.Score == 0 }))
+	line("any\t", mail.Count(func(m *replay.Message) bool { return m.Finding.Score > 0 }))
+	line("any\twith no reports", unreported)
+	if len(mail.Junk) == 0 {
+		fmt.Fprintln(out, "\nNo folder of junk was found, so nothing was reported as spam. Name one with --junk.")
+	}
+}
+
+func printScored(out io.Writer, mail *replay.Folders) {
+	fmt.Fprintln(out, "\nFOLDER\tSCORE\tSTATUS\tARRIVED\tFROM\tSUBJECT\tFILE")
+	for i, folder := range [][]*replay.Message{mail.Inbox, mail.Junk} {
+		for _, m := range folder {
+			if f := m.Finding; f.Score > 0 {
+				fmt.Fprintf(out, "%s\t%v\t%s\t%s\t%s\t%s\t%s\n",
+					[]string{"Inbox", "Junk"}[i], f.Score, f.Status, arrivalDay(m), forTerminal(m.From, 40), forTerminal(m.Subject, 60), m.Name)
+			}
 		}
-		return ctx.Err()
 	}
-	for _, path := range paths {
-		if err := mailbox.Walk(path, read); err != nil {
-			return nil, err
-		}
-	}
-	if len(messages) == 0 {
-		return nil, fmt.Errorf("found no mail in %s; give an mbox file or a Maildir", strings.Join(paths, ", "))
-	}
-	return messages, nil
 }
 
 func printOutcomes(out io.Writer, messages []*replay.Message) {
@@ -122,7 +141,7 @@ func printCampaigns(out io.Writer, campaigns []replay.Campaign, moreThan int, to
 			len(c), replay.Count(c, replay.Marked), replay.Count(c, replay.Exempt), c.Senders(),
 			arrivalDay(first), arrivalDay(last), forTerminal(last.From, 30), forTerminal(last.Subject, 45))
 	}
-	fmt.Fprintln(out, "\n--top shows more of them, and --marked lists each marked message.")
+	fmt.Fprintln(out, "\n--top shows more of them, and --scored lists each message that has a score.")
 }
 
 func printMarked(out io.Writer, messages []*replay.Message) {

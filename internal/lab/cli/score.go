@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyfold.org/tallyfold/internal/lab/score"
+	"tallyfold.org/tallyfold/internal/node/access"
 )
 
 func scoreCommand() *cobra.Command {
@@ -26,7 +27,13 @@ It needs Debian's pyzor and rspamd, and no network. docs/keys.md defines the fig
 	// Tuning keeps a recipe from being fitted to the mail that judges it; that gain was not measured. It is off because
 	// published figures are of the later half. Turn it on while changing the recipe. See journal/near-keys.md.
 	tuning := cmd.Flags().Bool("tuning", false, "score the earlier half and leave the later unseen, as is right while changing the recipe")
+	reports := cmd.Flags().Bool("reports", false, "instead, show what relays catch, and what wanted mail they hit, if spam is reported")
+	own := cmd.Flags().StringSlice("own", nil, "the `networks` of the receivers' own servers, for --reports")
 	cmd.RunE = func(cmd *cobra.Command, folders []string) error {
+		ours, err := access.ParseNetworks(*own)
+		if err != nil {
+			return fmt.Errorf("--own: %w", err)
+		}
 		var corpora []*score.Corpus
 		for _, folder := range folders {
 			c, err := score.Load(folder, *tuning)
@@ -38,8 +45,15 @@ It needs Debian's pyzor and rspamd, and no network. docs/keys.md defines the fig
 			}
 			corpora = append(corpora, c)
 		}
+		if *reports {
+			sheets, err := score.Catch(cmd.Context(), corpora, ours, *alone)
+			if err == nil {
+				score.Print(cmd.OutOrStdout(), corpora, sheets...)
+			}
+			return err
+		}
 		score.Edit(corpora)
-		methods := append([]score.Method{score.Marks, score.Hints}, score.WithReports...)
+		methods := []score.Method{score.Marks, score.Hints}
 		if !*alone {
 			methods = append(methods, score.Pyzor, score.Rspamd)
 		}

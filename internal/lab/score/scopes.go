@@ -115,5 +115,5 @@ func (s *Sheet) clone(c *Corpus, m *message, victim, signer string, familiar boo
 }
 
 func keysOf(raw []byte, signer string, familiar bool) reading {
-	return recipe{hints: true}.readingOf(judge.PlanFor(describe(raw, signer), familiar, new(stock.Stock)), judge.SpamPlan{}, 0)
+	return recipe{hints: true}.readingOf(judge.PlanFor(describe(raw, signer), familiar, new(stock.Stock)), 0)
 }

@@ -7,7 +7,6 @@ package score
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -123,13 +122,7 @@ func (t trial) recallWithin(name string, window time.Duration) {
 				t.count("recall, counting for "+name, c, listed.has(t.of[m].sought, remembered))
 			}
 			earlier.add(m, t.of[m].Keys)
-			for _, k := range t.of[m].Keys {
-				copies := earlier.matches(k)
-				maps.DeleteFunc(copies, func(other *message, _ bool) bool { return m.Arrived.Sub(other.Arrived) > window })
-				if len(copies) >= listedAt {
-					listed.add(m, []key{k})
-				}
-			}
+			listed.add(m, earlier.listedWithin(window, m, t.of[m].Keys))
 		}
 	}
 }

@@ -4,7 +4,6 @@ package score
 
 import (
 	"context"
-	"hash/adler32"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -24,21 +23,7 @@ var (
 	Hints = Method{"and hints", recipe{hints: true}.read}
 )
 
-// WithReports are Hints where spam is reported as it arrives, and no wanted mail is. The last two are what a relay does.
-var WithReports = []Method{
-	{"and spam reports, with nothing guessable", recipe{hints: true, percentReported: 100, without: guessable}.read},
-	{"with all but links", recipe{hints: true, percentReported: 100, without: []string{client.Link}}.read},
-	{"with all", recipe{hints: true, percentReported: 100}.read},
-	{"if half is reported", recipe{hints: true, percentReported: 50}.read},
-}
-
-var guessable = []string{client.Subject, client.ReplyTo, client.Link, client.File}
-
-type recipe struct {
-	hints           bool
-	without         []string
-	percentReported uint32
-}
+type recipe struct{ hints bool }
 
 func (r recipe) read(_ context.Context, messages []*message) ([]reading, error) {
 	var stocks [relays]stock.Stock
@@ -46,15 +31,11 @@ func (r recipe) read(_ context.Context, messages []*message) ([]reading, error) 
 	for _, m := range slices.SortedStableFunc(slices.Values(messages), byArrival) {
 		began := time.Now()
 		told, common := describe(m.raw, m.Aligned), &stocks[crc32.ChecksumIEEE(m.raw)%relays]
-		told.Traits = slices.DeleteFunc(told.Traits, func(t client.Trait) bool { return slices.Contains(r.without, t.Kind) })
-		plan, spam := judge.PlanFor(told, false, common), judge.SpamPlanFor(told, false, common)
-		if !m.spam || adler32.Checksum(m.raw)%100 >= r.percentReported {
-			spam.Report = nil
-		}
+		plan := judge.PlanFor(told, false, common)
 		if plan.Trusted {
 			common.Learn(told.Traits, m.Arrived)
 		}
-		of[m] = r.readingOf(plan, spam, time.Since(began))
+		of[m] = r.readingOf(plan, time.Since(began))
 	}
 	readings := make([]reading, len(messages))
 	for i, m := range messages {
@@ -63,17 +44,14 @@ func (r recipe) read(_ context.Context, messages []*message) ([]reading, error) 
 	return readings, nil
 }
 
-func (r recipe) readingOf(plan judge.Plan, spam judge.SpamPlan, took time.Duration) reading {
+func (r recipe) readingOf(plan judge.Plan, took time.Duration) reading {
 	found := reading{Seconds: took.Seconds()}
 	for _, k := range plan.Report {
 		found.Keys = append(found.Keys, key{Digest: string(k.Fingerprint)})
 	}
-	for _, digest := range spam.Report {
-		found.Keys = append(found.Keys, key{Digest: string(digest)})
-	}
-	sought := slices.Concat(plan.Marks, spam.Marks)
+	sought := plan.Marks
 	if r.hints {
-		sought = slices.Concat(sought, plan.Header, plan.Body, spam.Hints, spam.Weak)
+		sought = slices.Concat(sought, plan.Header, plan.Body)
 	}
 	for _, digest := range sought {
 		found.sought = append(found.sought, key{Digest: string(digest)})

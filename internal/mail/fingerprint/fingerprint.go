@@ -38,7 +38,11 @@ const (
 )
 
 // marks has that of each version.
-var marks = map[string][sha256.Size]byte{Version: sha256.Sum256([]byte(Version)), WholeVersion: sha256.Sum256([]byte(WholeVersion))}
+var marks = map[string][sha256.Size]byte{
+	Version:       sha256.Sum256([]byte(Version)),
+	WholeVersion:  sha256.Sum256([]byte(WholeVersion)),
+	OriginVersion: sha256.Sum256([]byte(OriginVersion)),
+}
 
 func markOf(version string) []byte {
 	digest := marks[version]
@@ -47,7 +51,12 @@ func markOf(version string) []byte {
 
 // Outdated says that a fingerprint is as long as a key, but was not made by this recipe.
 func Outdated(fingerprint []byte) bool {
-	return len(fingerprint) == Size && !bytes.HasSuffix(fingerprint, markOf(Version)) && !bytes.HasSuffix(fingerprint, markOf(WholeVersion))
+	return len(fingerprint) == Size && !OfContents(fingerprint) && !bytes.HasSuffix(fingerprint, markOf(OriginVersion))
+}
+
+// OfContents says that a fingerprint is a key that this recipe made of what a message says, so that a saved copy has it too.
+func OfContents(fingerprint []byte) bool {
+	return len(fingerprint) == Size && (bytes.HasSuffix(fingerprint, markOf(Version)) || bytes.HasSuffix(fingerprint, markOf(WholeVersion)))
 }
 
 // Sketch is what a message's keys are made from. The zero value gives none.
@@ -56,10 +65,12 @@ type Sketch struct {
 	Spared string
 
 	// copies has a digest of all its words, and one of those of a message that it returns.
-	copies         [][]byte
-	traits         []client.Trait
-	outline, whole []byte
-	reply, bare    bool
+	copies                   [][]byte
+	traits                   []client.Trait
+	outline, whole, template []byte
+	mailer, answers          []byte
+	reply, bare              bool
+	automatic, byList        bool
 	// sources are the text parts that were read, decoded but with their markup.
 	sources [][]byte
 }
@@ -70,8 +81,10 @@ func Read(raw []byte) Sketch {
 	written := b.written()
 	personal := b.isPersonal(written)
 	s := Sketch{Spared: b.spared(written, personal), copies: b.copies(), traits: b.traits(), sources: b.sources}
+	s.automatic, s.byList = s.Spared == sparedAsAutomatic, isByList(b.header)
+	s.mailer, s.answers = b.mailer(), MessageID(field(b.header, "In-Reply-To"))
 	s.outline = outlineOf(s.copies, s.traits)
-	s.whole, s.bare = b.whole(s, personal)
+	s.whole, s.template, s.bare = b.whole(s, personal)
 	// A bounce names the message that it answers too, and must not escape the hints by that.
 	s.reply = isReply(b.header) && !isAutomatic(b.header)
 	if b.enclosed != nil && isAutomatic(b.header) {
@@ -90,7 +103,9 @@ func (s Sketch) Describe(m *client.Message) {
 	domain := domainOf(m.From)
 	m.Named = m.Aligned && s.names(domain)
 	m.Spared, m.Reply, m.Traits, m.Whole = s.Spared != "", s.reply, slices.Clone(s.traits), s.whole
-	m.Outline, m.Bare = s.outline, s.bare
+	m.Outline, m.Template, m.Bare = s.outline, s.template, s.bare
+	m.Tailored, m.ByList = m.Spared && !s.automatic, s.byList
+	m.Mailer, m.Answers = s.mailer, s.answers
 	for _, digest := range s.copies {
 		m.Keys = append(m.Keys, client.Key{Fingerprint: keyOf(ScopeOf(*m), "copy", digest)})
 		if m.Aligned { // Only the node can tell whether the sender is familiar.

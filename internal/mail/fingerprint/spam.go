@@ -30,6 +30,21 @@ func OutlineKeys(m client.Message) (stranger, familiar []byte) {
 	return spamKeys(Version, m, m.Outline)
 }
 
+// TemplateKeys are shared by copies that differ only in what their links say of the reader.
+func TemplateKeys(m client.Message) (stranger, familiar []byte) {
+	return spamKeys(WholeVersion, m, m.Template)
+}
+
+// SignedKeys are of a message's whole and its template, among all the strangers who sign mail that does not name them.
+func SignedKeys(m client.Message) (keys [][]byte) {
+	for _, digest := range [][]byte{m.Whole, m.Template} {
+		if m.Aligned && !m.Named && len(digest) > 0 {
+			keys = append(keys, keyUnder(WholeVersion, Spam+" "+ScopeOf(m), "whole", digest))
+		}
+	}
+	return keys
+}
+
 func spamKeys(version string, m client.Message, digest []byte) (stranger, familiar []byte) {
 	if len(digest) == 0 {
 		return nil, nil

@@ -21,6 +21,8 @@ const (
 	clauseBytes, sentencesBytes = 64, 256
 )
 
+const sparedAsAutomatic = "it is a delivery report or other automatic mail"
+
 // written returns the start of the message's text.
 func (b *body) written() string {
 	var start []byte
@@ -36,7 +38,7 @@ func (b *body) spared(written string, personal bool) string {
 	case b.unread:
 		return "a part of its text cannot be read"
 	case isAutomatic(b.header) || hasCue(opening(written, sentencesBytes), awayCues):
-		return "it is a delivery report or other automatic mail"
+		return sparedAsAutomatic
 	case isReply(b.header) && strings.Contains(folded(subject(b.header)), ":"): // Each language has its own "Re:".
 		return "it is one person's answer to another"
 	case b.mayBeAllWrapping(opening(written, clauseBytes)):

@@ -30,14 +30,15 @@ var linkAttributes = []string{"href", "src", "action", "formaction", "background
 // whole returns nothing of a message that has no copy key, as one that was not all read.
 // One that may be personal is never refused, and its links may be secrets, so its outline stands for it.
 // It is bare if it has nothing that its outline leaves out.
-func (b *body) whole(s Sketch, personal bool) (sum []byte, bare bool) {
+// It has a template if one of its links may name a reader.
+func (b *body) whole(s Sketch, personal bool) (sum, template []byte, bare bool) {
 	if s.copies == nil {
-		return nil, false
+		return nil, nil, false
 	}
 	digest := sha256.New()
 	if personal {
 		digest.Write(s.outline)
-		return digest.Sum(nil), false
+		return digest.Sum(nil), nil, false
 	}
 	digest.Write(s.copies[0])
 	found := targets{
@@ -57,11 +58,13 @@ func (b *body) whole(s Sketch, personal bool) (sum []byte, bare bool) {
 		sum, _ := digestLines(contents)
 		digest.Write(sum)
 	}
-	for _, target := range slices.Sorted(maps.Keys(found.all)) {
+	sorted := slices.Sorted(maps.Keys(found.all))
+	template = templateOf(digest.Sum(nil), sorted)
+	for _, target := range sorted {
 		_, _ = io.WriteString(digest, target+"\n")
 		bare = bare && !found.all[target] && s.outlines(target)
 	}
-	return digest.Sum(nil), bare
+	return digest.Sum(nil), template, bare
 }
 
 var frontPage = regexp.MustCompile(`^(?:https?://)?(?:www\.)?([a-z\d.-]+)/?$`)

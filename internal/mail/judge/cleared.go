@@ -40,8 +40,8 @@ func find(n Network, plan Plan, spam SpamPlan, named bool) client.Finding {
 		return f
 	}
 	f := spam.outweigh(n, plan.lookUp(n, named))
-	if f.Status != client.Spam && len(spam.Marks) > 0 {
-		f.Whole = hex.EncodeToString(spam.Marks[0][:wholeBytes])
+	if len(spam.Marks)+len(spam.Loose) > 0 && f.Fingerprint != hex.EncodeToString(spam.Own[0]) {
+		f.Whole = hex.EncodeToString(spam.Own[0][:wholeBytes])
 	}
 	return f
 }

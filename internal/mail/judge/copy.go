@@ -9,7 +9,7 @@ import (
 )
 
 // copyOf returns what is kept of a message that was judged. One that no listing could mark has no keys.
-func copyOf(m client.Message, marks [][]byte, f client.Finding, now time.Time) client.Copy {
+func copyOf(m client.Message, plan Plan, spam SpamPlan, f client.Finding, now time.Time) client.Copy {
 	came := now.Add(-time.Duration(m.WaitedMS) * time.Millisecond)
 	c := client.Copy{At: came.UTC().Truncate(time.Second), Status: f.Status}
 	if noted := now.UTC().Truncate(time.Second); noted.After(c.At) {
@@ -20,8 +20,11 @@ func copyOf(m client.Message, marks [][]byte, f client.Finding, now time.Time) c
 		c.ScoredBy = f.Fingerprint
 	}
 	if f.Status != client.Allowed {
-		for _, key := range marks {
+		for _, key := range slices.Concat(plan.Marks, spam.Marks, spam.Loose) {
 			c.Keys = append(c.Keys, hex.EncodeToString(key))
+		}
+		if len(plan.Marks) == 0 && len(c.Keys) > 0 {
+			c.Words = hex.EncodeToString(plan.own)
 		}
 	}
 	return c
@@ -35,13 +38,21 @@ func asDelivered(m client.Message, f client.Finding) client.Finding {
 	return f
 }
 
-// Exempt says of a copy what [find] and the allow list's fingerprints would now say of its message.
-// Its first key is its copy key, and the next that of its whole.
-func (j *Judge) Exempt(n Network, c client.Copy) bool {
-	keys := make([][]byte, len(c.Keys))
-	for i, text := range c.Keys {
-		keys[i], _ = hex.DecodeString(text) // copyOf wrote it.
+// keysOf returns a copy's copy key, and then those of its whole.
+func keysOf(c client.Copy) (keys [][]byte) {
+	if c.Words != "" {
+		c.Keys = slices.Concat([]string{c.Words}, c.Keys)
 	}
+	for _, text := range c.Keys {
+		key, _ := hex.DecodeString(text) // copyOf wrote it.
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+// Exempt says of a copy what [find] and the allow list's fingerprints would now say of its message.
+func (j *Judge) Exempt(n Network, c client.Copy) bool {
+	keys := keysOf(c)
 	hint, _ := hex.DecodeString(c.ScoredBy)
 	if allowed := slices.ContainsFunc(append(keys, hint), j.Allowed.List().Fingerprint); allowed || len(keys) == 0 {
 		return allowed

@@ -68,22 +68,19 @@ func (j *Judge) Judge(n Network, m client.Message, now time.Time) (f client.Find
 	domain := m.From[strings.LastIndexByte(m.From, '@')+1:]
 	if m.Aligned && j.Senders.Knows(domain, now) {
 		f.Status = client.Known
-		j.Stock.Learn(m.Traits, now)
+		j.learnFromKnown(m, now)
 	} else {
-		familiar := m.Aligned && j.Senders.Familiar(domain, now)
-		plan, spam := PlanFor(m, familiar, &j.Stock), SpamPlanFor(m, familiar, &j.Stock)
+		plan, spam := j.plans(m, now)
 		stamps, claims := Observations(n.Schemes(), plan.Report)
 		unreported = errors.Join(append(n.Observe(stamps), n.Observe(claims)...)...)
 		if errors.Is(unreported, ErrPutOff) {
 			return f, unreported
 		}
 		add := j.Copies.Begin()
-		defer func() { add(copyOf(m, slices.Concat(plan.Marks, spam.Marks, spam.outline), asDelivered(m, f), now)) }()
+		defer func() { add(copyOf(m, plan, spam, asDelivered(m, f), now)) }()
 		j.countCopy(m, plan.Report, now)
 		f = j.weigh(n, plan, spam, m.Named, now)
-		if plan.Trusted && f.Score == 0 && f.Status != client.Stale {
-			j.Stock.Learn(m.Traits, now)
-		}
+		j.learn(m, plan, f, now)
 		f = j.unlessAllowed(m, plan, spam, f)
 	}
 	j.note(m, asDelivered(m, f), now)
@@ -108,14 +105,13 @@ func (j *Judge) Forecast(n Network, m client.Message, now time.Time) (client.Fin
 	if m.Aligned && j.Senders.Knows(domain, now) {
 		return client.Finding{Status: client.Known}, keys
 	}
-	familiar := m.Aligned && j.Senders.Familiar(domain, now)
-	plan, spam := PlanFor(m, familiar, &j.Stock), SpamPlanFor(m, familiar, &j.Stock)
+	plan, spam := j.plans(m, now)
 	return j.unlessAllowed(m, plan, spam, j.weigh(n, plan, spam, m.Named, now)), keys
 }
 
 // hintKeys are matched with the allow list, since the operator may have allowed any key that a header has shown.
 func hintKeys(plan Plan, spam SpamPlan) []client.Key {
-	return asKeys(plan.Header, plan.Body, spam.Hints, spam.Weak)
+	return asKeys(plan.Header, plan.Body, spam.Hints, spam.Weak, spam.Origins)
 }
 
 // Observations claims a key even if it has a stamp. Each scheme is counted apart, so a campaign

@@ -18,6 +18,12 @@ const (
 	reportedScore   = 1
 )
 
+// Scores has each status that a network of honest relays can give a score for, the gravest first.
+var Scores = []client.Finding{
+	{Status: client.Spam, Score: spamScore}, {Status: client.Popular, Score: popularScore}, {Status: client.Remembered, Score: rememberedScore},
+	{Status: client.Suspect, Score: suspectScore}, {Status: client.Similar, Score: similarScore}, {Status: client.Related, Score: relatedScore},
+}
+
 // Why a message is uncounted.
 const (
 	reasonEmpty    = "empty"

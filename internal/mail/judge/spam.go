@@ -24,31 +24,34 @@ type SpamPlan struct {
 	Report [][]byte
 	// A listing of the Marks makes it spam, and one of the Hints suspect. One of the Weak makes it only related.
 	Marks, Hints, Weak [][]byte
-	// Own are the keys of its whole and of its outline. If one is cleared, so is the message.
+	// Loose make it spam too, but never have it refused, since another message may have them.
+	Loose [][]byte
+	// Origins make it related, but not on the word of liars alone.
+	Origins [][]byte
+	// Own are the keys of its whole, the first, and of its outline and its template. If one is cleared, so is the message.
 	Own [][]byte
-	// outline marks it too, but never has it refused.
-	outline [][]byte
 }
 
-// SpamPlanFor is [PlanFor] for that count. Whatever the stock, Report has only keys that it has with none.
+// SpamPlanFor is [PlanFor] for that count. Whatever the stock, Report has only keys that it has with none, and those of [fingerprint.OriginKeys].
 func SpamPlanFor(m client.Message, familiar bool, common *stock.Stock) (p SpamPlan) {
 	whole, own := fingerprint.SpamKeys(m)
 	outline, ownOutline := fingerprint.OutlineKeys(m)
 	if whole == nil { // The filter gave only the coarser digest.
 		whole, own, outline, ownOutline = outline, ownOutline, nil, nil
 	}
-	p.Report, p.Own = present(whole, own), present(whole, own, outline, ownOutline)
+	template, ownTemplate := fingerprint.TemplateKeys(m)
+	shared, owned := present(whole, outline, template), present(own, ownOutline, ownTemplate)
+	signed := fingerprint.SignedKeys(m)
+	p.Report, p.Own = append(present(whole, own, template, ownTemplate), signed...), slices.Concat(shared, owned, signed)
 	if m.Bare { // It is nobody's phishing copy, so it may count with the reports that were stored under its outline.
-		p.Report = slices.Clone(p.Own)
+		p.Report = append(p.Report, present(outline, ownOutline)...)
 	}
-	switch {
-	case whole == nil:
-	case familiar:
-		p.Hints = present(own, ownOutline)
-	case m.Aligned || m.Spared: // People call newsletters spam, and codes that they did not ask for.
-		p.Hints = present(whole, outline)
-	default:
-		p.Marks, p.outline = present(whole), present(outline)
+	if whole != nil {
+		p.weigh(m, familiar, shared, owned, signed)
+	}
+	origins := originKeys(m, common)
+	if !familiar && !m.Reply {
+		p.Origins = origins
 	}
 	for _, t := range m.Traits {
 		sought, reported := spamKeysOf(t, common)
@@ -61,7 +64,28 @@ func SpamPlanFor(m client.Message, familiar bool, common *stock.Stock) (p SpamPl
 			p.Hints = append(p.Hints, sought...)
 		}
 	}
+	p.Report = append(p.Report, origins...)
 	return p
+}
+
+// weigh sorts the keys of a message's whole: those that all copies share, those of the copies that its sender has signed,
+// and those of the copies that any stranger has. Each list begins with the exact one.
+func (p *SpamPlan) weigh(m client.Message, familiar bool, shared, owned, signed [][]byte) {
+	marks := shared
+	switch {
+	case familiar:
+		marks = owned
+	case m.Aligned: // A spammer may sign each copy with another domain. Reports of an unsigned imitation only hint.
+		marks, p.Hints = slices.Concat(owned, signed), shared
+	}
+	switch {
+	case m.Spared && !m.Tailored: // People report bounces of mail that they did not send, and true ones have the same words.
+		p.Hints = slices.Concat(marks, p.Hints)
+	case m.Spared:
+		p.Loose = marks
+	default:
+		p.Marks, p.Loose = marks[:1], marks[1:]
+	}
 }
 
 func present(keys ...[]byte) [][]byte {
@@ -88,13 +112,14 @@ func spamKeysOf(t client.Trait, common *stock.Stock) (sought, reported [][]byte)
 // outweigh returns what the reports of spam say of a message, if that is graver than what its sightings do.
 func (p SpamPlan) outweigh(n Network, sighted client.Finding) client.Finding {
 	own := gravestOf(n, p.Marks)
-	if stored := gravestOf(n, p.outline); isFirm(stored) && !isFirm(own) {
-		own, own.Count = stored, 0
+	if loose := gravestOf(n, p.Loose); !isFirm(own) {
+		loose.Count = 0
+		own = graver(own, loose)
 	}
 	switch {
 	case isFirm(own):
 		own.Status, own.Score = client.Spam, spamScore
-		own.AlsoClaimed = own.Scheme == stamp && slices.Contains(n.Schemes(), claim) && n.LookUp(claim, p.Marks[0]).Status == client.Popular
+		own.AlsoClaimed = own.Count > 0 && own.Scheme == stamp && slices.Contains(n.Schemes(), claim) && n.LookUp(claim, p.Marks[0]).Status == client.Popular
 		return own
 	case sighted.Marked() && isFirm(sighted) || sighted.Status == client.Stale:
 		return sighted
@@ -106,7 +131,11 @@ func (p SpamPlan) outweigh(n Network, sighted client.Finding) client.Finding {
 		hint.Status, hint.Score = client.Suspect, suspectScore
 		return hint
 	}
-	if hint = graver(hint, gravestOf(n, p.Weak)); hint.Score > 0 && sighted.Score == 0 {
+	hint = graver(hint, gravestOf(n, p.Weak))
+	if origin := gravestOf(n, p.Origins); isFirm(origin) && !isFirm(hint) {
+		hint = origin
+	}
+	if hint.Score > 0 && sighted.Score == 0 {
 		hint.Status, hint.Score = client.Related, relatedScore
 		return hint
 	}
@@ -122,6 +151,7 @@ func (j *Judge) Denounce(r client.SpamReport, now time.Time) (status string, key
 	case known && r.Unchecked:
 		return client.Unavailable, nil
 	}
+	m = j.withoutSharedNetwork(m)
 	for _, key := range SpamPlanFor(m, false, &j.Stock).Report {
 		if at := slices.IndexFunc(r.Stamps, func(k client.Key) bool { return bytes.Equal(k.Fingerprint, key) }); at >= 0 {
 			keys = append(keys, r.Stamps[at])

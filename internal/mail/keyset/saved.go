@@ -103,10 +103,10 @@ func HasWhole(m client.Message, v mailbox.Verdict) bool {
 	return strings.HasPrefix(hex.EncodeToString(whole), v.Whole)
 }
 
-// isKey says whether a header's fingerprint was made by this recipe.
+// isKey says whether a header's fingerprint was made by this recipe, of what the message says.
 func isKey(text string) bool {
 	key, _ := hex.DecodeString(text)
-	return len(key) == fingerprint.Size && !fingerprint.Outdated(key)
+	return fingerprint.OfContents(key)
 }
 
 // has says whether a header could name that fingerprint for the message, signed or not.
@@ -172,8 +172,8 @@ func signedBy(domain string, sketch fingerprint.Sketch) client.Message {
 // Scoring returns, in hex, each key whose listing would score a saved message. The one that its header names comes first.
 func Scoring(raw []byte) (keys []string) {
 	s, _ := Open(raw) // In doubt, it is the message as it was saved.
-	if named := s.Verdict().Fingerprint; isKey(named) {
-		keys = append(keys, named)
+	if named, _ := hex.DecodeString(s.Verdict().Fingerprint); len(named) == fingerprint.Size && !fingerprint.Outdated(named) {
+		keys = append(keys, hex.EncodeToString(named))
 	}
 	m, _ := Describe(raw, "")
 	for _, key := range scoring(m) {

@@ -12,13 +12,19 @@ import (
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
 )
 
-// junkFolder has the names that mail programs give to the folders for spam and for deleted mail.
+// These have the names that mail programs give to the folders for spam, for deleted mail, and for the user's own.
 // Those that begin with & are Russian, Chinese and Japanese, as IMAP servers store them.
-var junkFolder = regexp.MustCompile(`(?i)(^|[^\pL\pN])(spam|junk|junkmail|bulk mail|^bulk$|trash|^bin$|deleted|quarantine|` +
-	`spamverdacht|papierkorb|gel(ö|&APY-)scht\pL*|ind(é|&AOk-)sirables?|pourriels?|corbeille|supprim(é|&AOk-)s|` +
-	`no deseado|papelera|eliminados|indesiderata|cestino|eliminata|lixo|lixeira|ongewenste|prullenbak|verwijderde|` +
-	`skr(ä|&AOQ-)ppost|papperskorg\pL*|kosz|спам|корзина|垃圾邮件|迷惑メール|ゴミ箱|` +
-	`&BCEEPwQwBDw-|&BBoEPgRABDcEOAQ9BDA-|&V4NXPpCuTvY-|&j,dg0TDhMPww6w-)($|[^\pL\pN])`)
+var (
+	junkFolder = folderNamed(`spam|junk|junkmail|bulk mail|^bulk$|quarantine|spamverdacht|ind(é|&AOk-)sirables?|pourriels?|` +
+		`no deseado|indesiderata|lixo|ongewenste|skr(ä|&AOQ-)ppost|спам|垃圾邮件|迷惑メール|&BCEEPwQwBDw-|&V4NXPpCuTvY-|&j,dg0TDhMPww6w-`)
+	trashFolder = folderNamed(`trash|^bin$|deleted|papierkorb|gel(ö|&APY-)scht\pL*|corbeille|supprim(é|&AOk-)s|papelera|eliminados|` +
+		`cestino|eliminata|lixeira|prullenbak|verwijderde|papperskorg\pL*|kosz|корзина|ゴミ箱|&BBoEPgRABDcEOAQ9BDA-`)
+	sentFolder = folderNamed(`^sent|gesendet\pL*|envoy(é|&AOk-)s|enviad[oa]s|inviata|verzonden`)
+)
+
+func folderNamed(names string) *regexp.Regexp {
+	return regexp.MustCompile(`(?i)(^|[^\pL\pN])(` + names + `)($|[^\pL\pN])`)
+}
 
 // junkField is a field, as "name: value", that says so.
 var junkField = regexp.MustCompile(`(?i)^(` + strings.Join([]string{
@@ -52,12 +58,30 @@ func SaysJunk(name, value string) bool {
 var notJunk = regexp.MustCompile(`(?i)\b(no[nt]?|kein)[ _-](spam|junk)|` +
 	`spam.+(trash|bin|papierkorb|papelera|corbeille|cestino|lixeira|prullenbak)`)
 
-func isJunkFolder(name string) bool {
-	return junkFolder.MatchString(name) && !notJunk.MatchString(name)
+func isFolder(kind *regexp.Regexp, name string) bool {
+	return kind.MatchString(name) && !notJunk.MatchString(name)
 }
 
-func unwanted(m mailbox.Message) bool {
-	if m.Deleted() || slices.ContainsFunc(m.Folders, isJunkFolder) {
+func isJunkFolder(name string) bool { return isFolder(junkFolder, name) || isFolder(trashFolder, name) }
+
+// FiledAsJunk says that a message is in a folder for spam. One for deleted mail is no such thing.
+func FiledAsJunk(m mailbox.Message) bool {
+	return slices.ContainsFunc(m.Folders, func(name string) bool { return isFolder(junkFolder, name) })
+}
+
+// FiledAsSent says that a message is in a folder for the user's own mail.
+func FiledAsSent(m mailbox.Message) bool {
+	return slices.ContainsFunc(m.Folders, sentFolder.MatchString)
+}
+
+// Discarded says that a message is flagged as deleted, or is in a folder for such mail.
+func Discarded(m mailbox.Message) bool {
+	return m.Deleted() || slices.ContainsFunc(m.Folders, func(name string) bool { return isFolder(trashFolder, name) })
+}
+
+// Unwanted says that a message is deleted, is filed as junk, or has a field that calls it so.
+func Unwanted(m mailbox.Message) bool {
+	if Discarded(m) || FiledAsJunk(m) {
 		return true
 	}
 	var name string

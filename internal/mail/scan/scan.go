@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/netip"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -143,7 +144,13 @@ func (s *Scanner) read(in *Incoming) (m client.Message, unsure bool) {
 	}
 	header.describe(&m, signatures)
 	sketch.Describe(&m)
-	m.Spared, m.Reply = m.Spared || in.nullSender || !m.Aligned && (unsure || s.signedButBroken(in.raw, by)), m.Reply && !in.nullSender
+	m.Reply = m.Reply && !in.nullSender
+	if in.nullSender || !m.Aligned && (unsure || s.signedButBroken(in.raw, by)) { // It is a bounce, or may be a known sender's.
+		m.Spared, m.Tailored = true, false
+	}
+	if address, _ := netip.ParseAddr(in.client); !s.Site.Names(address) {
+		m.Network = fingerprint.Network(address)
+	}
 	return m, unsure
 }
 

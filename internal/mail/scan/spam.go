@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 	"tallyfold.org/tallyfold/internal/mail/judge"
 	"tallyfold.org/tallyfold/internal/mail/keyset"
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
@@ -123,6 +124,9 @@ func (s *Scanner) readSpam(message io.Reader, envelope http.Header) (r []client.
 		inner := &Incoming{raw: form}
 		inner.setEnvelope(envelope)
 		m, unchecked := s.read(inner)
+		if envelope.Values("Client-IP") == nil {
+			m.Network = fingerprint.Network(saved.Stranger(s.Site.Names))
+		}
 		// A signature may have expired since, or a field that it covers have been removed.
 		m.Aligned = m.Aligned || verdict.Signer != "" && verdict.Signer == domainOf(m.From) && saved.HasSignature
 		if report := (client.SpamReport{Message: m, Unchecked: unchecked}); len(m.Signers) > 0 { // It is the form that was signed.
@@ -146,7 +150,7 @@ func (s *Scanner) sendSpam(ctx context.Context, report client.SpamReport) (clien
 		if err != nil {
 			return client.SpamReceipt{}, err
 		}
-		for _, key := range judge.SpamPlanFor(report.Message, false, new(stock.Stock)).Report {
+		for _, key := range append(judge.SpamPlanFor(report.Message, false, new(stock.Stock)).Report, fingerprint.OriginKeys(report.Message)...) {
 			report.Stamps = append(report.Stamps, client.Key{Fingerprint: key, Stamp: g.stamp(key, node, time.Now())})
 		}
 	}

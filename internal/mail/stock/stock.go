@@ -28,42 +28,98 @@ const (
 	maxFileBytes             = numberBytes * (headNumbers + 2*generationMembers)
 )
 
-// Stock is safe for concurrent use. The zero value is empty. A trait's members have eight bytes each.
+// Stock is safe for concurrent use. The zero value is empty.
 type Stock struct {
-	mu           sync.Mutex
-	newer, older map[uint64]struct{}
-	began        time.Time
-	unsaved      bool
+	// Set has the members of traits.
+	Set
+	// Origins has the networks and mailers of wanted mail.
+	Origins Origins
+	// Sent has the Message-IDs of the site's own mail, by which a true answer is told from a forged one.
+	Sent Set
+	// Regulars has the authors whose mail has come unscored on an earlier day.
+	Regulars Regulars
 }
 
 // Learn makes every member of the traits stock.
 func (s *Stock) Learn(traits []client.Trait, now time.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	for _, t := range traits {
-		for _, member := range t.Members {
-			if s.newer == nil || len(s.newer) >= generationMembers || now.Sub(s.began) > generationAge {
-				s.newer, s.older, s.began = map[uint64]struct{}{}, s.newer, now
-			}
-			s.newer[binary.BigEndian.Uint64(member)], s.unsaved = struct{}{}, true
-		}
+		s.Add(t.Members, now)
 	}
 }
 
 // Strip returns a trait without its members that are stock.
 func (s *Stock) Strip(t client.Trait) client.Trait {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	t.Members = slices.DeleteFunc(slices.Clone(t.Members), func(member client.Hex) bool {
-		_, newer := s.newer[binary.BigEndian.Uint64(member)]
-		_, older := s.older[binary.BigEndian.Uint64(member)]
-		return newer || older
-	})
+	t.Members = slices.DeleteFunc(slices.Clone(t.Members), s.Has)
 	return t
 }
 
-// Save writes the stock, if it has changed.
-func (s *Stock) Save(path string) error {
+// Origins are of no use until the operator has added some, since a new relay would take every mailing list for a stranger.
+type Origins struct{ Set }
+
+// Seeded says whether that has been done.
+func (o *Origins) Seeded() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.newer) > 0
+}
+
+// Learn adds to origins that are seeded.
+func (o *Origins) Learn(members []client.Hex, now time.Time) {
+	if o.Seeded() {
+		o.Add(members, now)
+	}
+}
+
+// Renew keeps those of the members that it has, for as long as they go on coming.
+func (o *Origins) Renew(members []client.Hex, now time.Time) {
+	for _, member := range members {
+		if o.Has(member) {
+			o.Add([]client.Hex{member}, now)
+		}
+	}
+}
+
+// Set keeps members, of eight bytes each, for one or two generations.
+type Set struct {
+	mu           sync.Mutex
+	newer, older map[uint64]struct{}
+	began        time.Time
+	unsaved      bool
+	// saving keeps an earlier state from being written over a later one.
+	saving sync.Mutex
+}
+
+// Add puts members in the newer generation, but for empty ones.
+func (s *Set) Add(members []client.Hex, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, member := range members {
+		if len(member) == 0 {
+			continue
+		}
+		if s.newer == nil || len(s.newer) >= generationMembers || now.Sub(s.began) > generationAge {
+			s.newer, s.older, s.began = map[uint64]struct{}{}, s.newer, now
+		}
+		s.newer[binary.BigEndian.Uint64(member)], s.unsaved = struct{}{}, true
+	}
+}
+
+// Has is false of an empty member.
+func (s *Set) Has(member client.Hex) bool {
+	if len(member) == 0 {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, newer := s.newer[binary.BigEndian.Uint64(member)]
+	_, older := s.older[binary.BigEndian.Uint64(member)]
+	return newer || older
+}
+
+// Save writes the set, if it has changed.
+func (s *Set) Save(path string) error {
+	s.saving.Lock()
+	defer s.saving.Unlock()
 	s.mu.Lock()
 	if !s.unsaved {
 		s.mu.Unlock()
@@ -74,11 +130,15 @@ func (s *Stock) Save(path string) error {
 	s.unsaved = false
 	s.mu.Unlock()
 	encoded, _ := binary.Append(nil, binary.BigEndian, numbers) // They have a fixed size.
-	return disk.Write(path, encoded, disk.Secret)
+	err := disk.Write(path, encoded, disk.Secret)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unsaved = s.unsaved || err != nil
+	return err
 }
 
-// Load replaces the stock with what was saved at path, if anything was.
-func (s *Stock) Load(path string) error {
+// Load replaces the set with what was saved at path, if anything was.
+func (s *Set) Load(path string) error {
 	numbers, err := disk.Load(path, maxFileBytes, decode)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

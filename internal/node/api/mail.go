@@ -135,7 +135,7 @@ func checkMessage(m client.Message) error {
 			return malformed("%v", err)
 		}
 	}
-	if err := fingerprint.CheckTraits(m.Traits); err != nil {
+	if err := errors.Join(fingerprint.CheckTraits(m.Traits), fingerprint.CheckMembers(m.Network, m.Mailer, m.Answers)); err != nil {
 		return malformed("%v", err)
 	}
 	return nil

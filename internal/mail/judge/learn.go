@@ -1,0 +1,42 @@
+package judge
+
+// This file learns from a relay's mail which keys are not to be heeded there.
+
+import (
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/fingerprint"
+)
+
+// plans chooses the keys of a message whose sender is not known, by what the relay has learnt.
+func (j *Judge) plans(m client.Message, now time.Time) (Plan, SpamPlan) {
+	familiar := m.Aligned && j.Senders.Familiar(authorsDomain(m), now)
+	spam := SpamPlanFor(j.withoutSharedNetwork(m), familiar, &j.Stock)
+	// Each issue of a newsletter has traits of the last. Anybody can forge an address, so reports of spam still count.
+	if j.Stock.Regulars.Met(fingerprint.Author(m.From), now) {
+		m.Traits = nil
+	}
+	return PlanFor(m, familiar, &j.Stock), spam
+}
+
+func (j *Judge) learnFromKnown(m client.Message, now time.Time) {
+	j.Stock.Learn(m.Traits, now)
+	j.Stock.Origins.Learn(fingerprint.Origins(m), now)
+}
+
+// learn takes new origins only from an answer to the site's own mail, since anybody can write In-Reply-To.
+func (j *Judge) learn(m client.Message, plan Plan, f client.Finding, now time.Time) {
+	if f.Score > 0 || f.Status == client.Stale {
+		return
+	}
+	if plan.Trusted {
+		j.Stock.Learn(m.Traits, now)
+	}
+	if j.Stock.Sent.Has(m.Answers) {
+		j.Stock.Origins.Learn(fingerprint.Origins(m), now)
+	} else {
+		j.Stock.Origins.Renew(fingerprint.Origins(m), now)
+	}
+	j.Stock.Regulars.Meet(fingerprint.Author(m.From), now)
+}
