@@ -6,6 +6,7 @@ import "context"
 type Acceptance struct {
 	Signer string `json:"signer" doc:"The author's domain, with which a valid signature was aligned."`
 	Status string `json:"status" doc:"What the node had said of the message."`
+	Own    string `json:"own,omitempty" doc:"If one of the relay's own users sent it, its Message-ID, of which the node keeps a hash. Then the rest is left empty."`
 }
 
 // Accepted lets the node learn a message's sender.

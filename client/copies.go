@@ -21,9 +21,14 @@ type Copy struct {
 	Keys      []string  `json:"keys,omitempty" doc:"Those whose listing would mark it, in hex."`
 	Words     string    `json:"words,omitempty" doc:"Its copy key, if it is signed or personal, so that only reports of spam can mark it. Otherwise that is the first of its keys."`
 	ScoredBy  string    `json:"scored_by,omitempty" doc:"The key that gave it a score, if any did."`
+	Local     bool      `json:"local,omitempty" doc:"That score rested on this site's own evidence."`
+	Now       string    `json:"now,omitempty" enum:"spam,not_spam" doc:"If the query asks for it, whether reports now make it spam. It is absent if the node cannot tell, or if those that did may only have lapsed."`
 	Exempt    bool      `json:"exempt,omitempty" doc:"It is now cleared, or allowed by a fingerprint, so no listing would mark it."`
 	WasExempt bool      `json:"was_exempt,omitempty" doc:"It is not exempt now, but an earlier answer said so of a copy with its words."`
 }
+
+// NotSpam is what a [Copy] is Now, unless it is [Spam].
+const NotSpam = "not_spam"
 
 // Noted returns when the node learnt of it.
 func (c Copy) Noted() time.Time {
@@ -40,6 +45,7 @@ func (c Copy) Unjudged() bool { return c.Status == Stale || c.Status == Unavaila
 type CopyQuery struct {
 	Fingerprints []string `json:"fingerprints" doc:"Asks for the messages that have any of these as a key, or were scored by one. If it is empty, for all."`
 	Unjudged     bool     `json:"unjudged,omitempty" doc:"Asks instead for those that were stale or unavailable."`
+	Now          bool     `json:"now,omitempty" doc:"Asks what reports of spam now make of each."`
 	From         uint64   `json:"from,omitempty" doc:"The next of the page before."`
 }
 
@@ -58,6 +64,11 @@ func (c *Client) Copies(ctx context.Context, fingerprints ...string) ([]Copy, er
 // UnjudgedCopies returns those of the last week that are [Copy.Unjudged].
 func (c *Client) UnjudgedCopies(ctx context.Context) ([]Copy, error) {
 	return c.allCopies(ctx, CopyQuery{Fingerprints: []string{}, Unjudged: true})
+}
+
+// CopiesNow returns all those of the last week, each with its [Copy.Now].
+func (c *Client) CopiesNow(ctx context.Context) ([]Copy, error) {
+	return c.allCopies(ctx, CopyQuery{Fingerprints: []string{}, Now: true})
 }
 
 func (c *Client) allCopies(ctx context.Context, q CopyQuery) (all []Copy, err error) {

@@ -148,6 +148,7 @@ type Sender struct {
 type Senders struct {
 	Standing
 	Senders []Sender `json:"senders"`
+	Seeded  bool     `json:"seeded,omitempty" doc:"The relay has been given the origins of wanted mail, so it reports and scores those of spam."`
 }
 
 // SenderEdit changes what is known of a domain. Its parts are applied in this order.
@@ -160,7 +161,8 @@ type SenderEdit struct {
 
 // SenderEdits is the body of POST /v1/mail/senders.
 type SenderEdits struct {
-	Edits []SenderEdit `json:"edits"`
+	Edits   []SenderEdit `json:"edits"`
+	Origins []Hex        `json:"origins,omitempty" doc:"Networks and mailers of wanted mail, as a message has them."`
 }
 
 // Judge has the node report a message's keys, and say whether it is bulk.
@@ -185,5 +187,10 @@ func (c *Client) Senders(ctx context.Context) (Senders, error) {
 
 // EditSenders returns the edited domains' records, once they are on disk.
 func (c *Client) EditSenders(ctx context.Context, edits []SenderEdit) (Senders, error) {
-	return post[Senders](ctx, c, "/v1/mail/senders", SenderEdits{edits})
+	return post[Senders](ctx, c, "/v1/mail/senders", SenderEdits{Edits: edits})
+}
+
+// SeedOrigins returns once some networks and mailers of wanted mail are on the node's disk.
+func (c *Client) SeedOrigins(ctx context.Context, origins []Hex) (Senders, error) {
+	return post[Senders](ctx, c, "/v1/mail/senders", SenderEdits{Edits: []SenderEdit{}, Origins: origins})
 }

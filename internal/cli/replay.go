@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"text/tabwriter"
 	"time"
 	"unicode"
@@ -45,7 +46,7 @@ signed if your server's Authentication-Results says that DKIM passed for its aut
 	scored := flags.Bool("scored", false, "list every message that would have had a score, instead of the campaigns")
 	cmd.MarkFlagsMutuallyExclusive("marked", "scored")
 	junk := flags.StringArray("junk", nil, "take all of this `mailbox` for Junk, whatever its name")
-	own := flags.StringSlice("own", nil, "the public `networks` of your own servers that have passed this mail on")
+	own := ownFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		switch {
 		case len(paths)+len(*junk) == 0:
@@ -55,9 +56,9 @@ signed if your server's Authentication-Results says that DKIM passed for its aut
 		case rule.Within <= 0 && flags.Changed("within"):
 			return errors.New("--within must be above zero, such as 24h")
 		}
-		ours, err := access.ParseNetworks(*own)
+		ours, err := own()
 		if err != nil {
-			return fmt.Errorf("--own: %w", err)
+			return err
 		}
 		mail, err := replay.ReadFolders(cmd.Context(), paths, *junk, ours, cmd.ErrOrStderr())
 		if err != nil {
@@ -78,6 +79,18 @@ signed if your server's Authentication-Results says that DKIM passed for its aut
 		return out.Flush()
 	}
 	return cmd
+}
+
+// ownFlag returns what reads the flag.
+func ownFlag(cmd *cobra.Command) func() ([]netip.Prefix, error) {
+	own := cmd.Flags().StringSlice("own", nil, "the public `networks` of your own servers in other domains, if they have passed this mail on")
+	return func() ([]netip.Prefix, error) {
+		networks, err := access.ParseNetworks(*own)
+		if err != nil {
+			return nil, fmt.Errorf("--own: %w", err)
+		}
+		return networks, nil
+	}
 }
 
 // printScores is given how many of the Inbox and of Junk score if nothing is reported.

@@ -38,6 +38,7 @@ func Commands() []*cobra.Command {
 		newCheck(),
 		newPopular(),
 		newWatch(),
+		newSweep(),
 		newExport(),
 		newClear(),
 		newExplain(),

@@ -13,6 +13,7 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/known"
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
+	"tallyfold.org/tallyfold/internal/mail/replay"
 )
 
 // editsPerCall stays well within the size of a request.
@@ -52,7 +53,7 @@ func newSenderEdit(verb, short string, edit client.SenderEdit) *cobra.Command {
 			edit.Domain = mailbox.WithASCIIDomain(strings.ToLower(domain))
 			edits = append(edits, edit)
 		}
-		return editSenders(cmd, a, edits)
+		return editSenders(cmd, a, edits, nil)
 	}
 	return cmd
 }
@@ -66,31 +67,50 @@ func newSendersSeed() *cobra.Command {
 Alignment is read from the receiving server's Authentication-Results, so the
 mailbox must be from a server that writes them. Folders of junk, deleted mail,
 and mail that Tallyfold or a spam filter has marked are left out.
-Only domains and days are sent to the node.`,
+
+It also learns the networks and the mailers of the last year's wanted mail. Only after that
+does the relay report, and score, those of spam.
+Only domains, days and hashes are sent to the node.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	a := newAsker(cmd)
+	own := ownFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		ours, err := own()
+		if err != nil {
+			return err
+		}
 		edits, read, err := known.Seed(paths, time.Now())
 		if err != nil {
 			return err
 		}
-		if len(edits) == 0 {
+		origins, err := replay.WantedOrigins(cmd.Context(), paths, ours, time.Now(), cmd.ErrOrStderr())
+		if err != nil {
+			return err
+		}
+		if len(edits)+len(origins) == 0 {
 			return fmt.Errorf("none of the %d messages is unmarked, dated and, by its Authentication-Results, aligned; name domains with `tallyfold senders add`", read)
 		}
-		return editSenders(cmd, a, edits)
+		return editSenders(cmd, a, edits, origins)
 	}
 	return cmd
 }
 
-func editSenders(cmd *cobra.Command, a *asker, edits []client.SenderEdit) error {
+func editSenders(cmd *cobra.Command, a *asker, edits []client.SenderEdit, origins []client.Hex) error {
 	_, err := ask(cmd, a, func(ctx context.Context, c *client.Client) (all client.Senders, err error) {
 		for batch := range slices.Chunk(edits, editsPerCall) {
 			answer, err := c.EditSenders(ctx, batch)
 			if err != nil {
 				return all, err
 			}
-			all.Standing, all.Senders = answer.Standing, append(all.Senders, answer.Senders...)
+			all.Standing, all.Senders, all.Seeded = answer.Standing, append(all.Senders, answer.Senders...), answer.Seeded
+		}
+		for batch := range slices.Chunk(origins, client.MaxBatch) {
+			answer, err := c.SeedOrigins(ctx, batch)
+			if err != nil {
+				return all, err
+			}
+			all.Standing, all.Seeded = answer.Standing, answer.Seeded
 		}
 		return all, nil
 	}, showSenders)
@@ -104,6 +124,9 @@ func showSenders(w io.Writer, answer client.Senders) {
 		if s.Known {
 			exempt++
 		}
+	}
+	if answer.Seeded {
+		fmt.Fprintln(w, "The relay is seeded, so it reports and scores the networks and mailers of spam.")
 	}
 	fmt.Fprintf(w, "%d of %d known.\n", exempt, len(answer.Senders))
 }

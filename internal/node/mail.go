@@ -32,23 +32,24 @@ func openMail(ctx context.Context, h *home.Home, opts *Options) (_ *judge.Judge,
 	}
 	senders, badSenders := known.Open(filepath.Join(h.Dir, known.FileName))
 	site, badReports := onsite.Open(filepath.Join(h.Dir, onsite.ReportsFile), h.Config.Local)
-	return &judge.Judge{
+	mail := &judge.Judge{
 		Allowed: opts.allowed, Senders: senders, Site: site,
 		Copies: copies.New(filepath.Join(h.DataDir(), "copies.v1")), History: history.New(filepath.Join(h.DataDir(), history.DirName)),
-	}, errors.Join(badSenders, badReports)
+	}
+	if err := mail.Stock.Open(h.DataDir()); err != nil {
+		opts.Log.Warn("the traits of trusted mail could not be read, and will be learnt anew; give `tallyfold senders seed` again", "error", err)
+	}
+	return mail, errors.Join(badSenders, badReports)
 }
 
 // keepMail reads what can be learnt anew, and keeps all up to date on disk until ctx is done.
 func keepMail(ctx context.Context, running *sync.WaitGroup, mail *judge.Judge, h *home.Home, log *slog.Logger) {
-	stockFile, countsFile := filepath.Join(h.DataDir(), "stock.v1"), filepath.Join(h.DataDir(), onsite.CountsFile)
-	if err := mail.Stock.Load(stockFile); err != nil {
-		log.Warn("the traits of trusted mail could not be read, and will be learnt anew", "error", err)
-	}
+	countsFile := filepath.Join(h.DataDir(), onsite.CountsFile)
 	if err := mail.Site.Counts.Load(countsFile); err != nil {
 		log.Warn("the counts of this site's recipients could not be read, and begin anew", "error", err)
 	}
 	running.Go(func() { keepSaving(ctx, mail.Senders.Save, log) })
-	running.Go(func() { keepSaving(ctx, func() error { return mail.Stock.Save(stockFile) }, log) })
+	running.Go(func() { keepSaving(ctx, mail.Stock.Flush, log) })
 	running.Go(func() { keepSaving(ctx, func() error { return mail.Site.Counts.Save(countsFile) }, log) })
 	running.Go(func() { mail.Copies.Run(ctx, log) })
 	running.Go(func() { mail.History.Run(ctx, log) })

@@ -22,8 +22,6 @@ import (
 
 const (
 	week = 7 * 24 * time.Hour
-	// seedAge is that of the oldest wanted mail that seeds the relays.
-	seedAge = 365 * 24 * time.Hour
 
 	caught, marked, hit = "spam that scores", "spam that scores 4", "wanted mail that scores"
 )
@@ -96,7 +94,7 @@ func (s *Sheet) tally(c *Corpus, all []*message, from time.Time, findings []clie
 func (c catching) byRelays(all []*message, replayed []*replay.Message, from time.Time) []client.Finding {
 	for i, m := range all {
 		replayed[i].Reported = c.reports(m)
-		replayed[i].Seed = c.seeded && !m.spam && m.Arrived.Before(from) && from.Sub(m.Arrived) < seedAge
+		replayed[i].Seed = c.seeded && !m.spam && m.Arrived.Before(from)
 	}
 	replay.Run(slices.Clone(replayed), replay.Rule{Copies: listedAt, Within: week})
 	return lo.Map(replayed, func(m *replay.Message, _ int) client.Finding { return m.Finding })

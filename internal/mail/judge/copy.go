@@ -17,7 +17,7 @@ func copyOf(m client.Message, plan Plan, spam SpamPlan, f client.Finding, now ti
 	}
 	c.Server, c.QueueID, c.MessageID = shown(m.Server), shown(m.QueueID), shown(m.MessageID)
 	if f.Score > 0 {
-		c.ScoredBy = f.Fingerprint
+		c.ScoredBy, c.Local = f.Fingerprint, f.Local
 	}
 	if f.Status != client.Allowed {
 		for _, key := range slices.Concat(plan.Marks, spam.Marks, spam.Loose) {
@@ -59,4 +59,22 @@ func (j *Judge) Exempt(n Network, c client.Copy) bool {
 	}
 	_, cleared := clearing(n, Plan{own: keys[0]}, SpamPlan{Own: keys[1:], Marks: keys[1:min(2, len(keys))]})
 	return cleared
+}
+
+// Now returns a copy's [client.Copy.Now]. Its Exempt must have been set.
+func (j *Judge) Now(n Network, c client.Copy, now time.Time) string {
+	if c.Exempt {
+		return client.NotSpam
+	}
+	keys := keysOf(c)
+	keys = keys[min(1, len(keys)):] // A count of deliveries shows only bulk.
+	switch f := gravestOf(n, keys); {
+	case isFirm(f) || j.Site != nil && isFirm(gravestOf(siteView{evidence: j.Site, network: n, now: now}, keys)):
+		return client.Spam
+	case f.Status == client.Stale:
+		return ""
+	case c.Status == client.Spam && !c.Local: // A listing that is older than the copy can lapse before that is forgotten.
+		return ""
+	}
+	return client.NotSpam
 }

@@ -13,3 +13,28 @@ func TestACopyThatWaitedIsDatedWhenItCame(t *testing.T) {
 		t.Errorf("it came at %v, and was noted at %v", c.At, c.Noted())
 	}
 }
+
+func TestWhatReportsNowMakeOfACopy(t *testing.T) {
+	for _, signer := range []string{"", "a.example"} {
+		j, m, now := newJudge(t), message(campaigned, signer), time.Now()
+		plan, spam := j.plans(m, now)
+		early := copyOf(m, plan, spam, client.Finding{Status: client.NotPopular}, now)
+		late := copyOf(m, plan, spam, client.Finding{Status: client.Spam, Score: spamScore, Fingerprint: "aa"}, now)
+		for name, tc := range map[string]struct {
+			n    Network
+			c    client.Copy
+			want string
+		}{
+			"it is reported":         {denounced(t, m, client.Popular), early, client.Spam},
+			"by liars alone, maybe":  {denounced(t, m, client.Reported), early, client.NotSpam},
+			"it is only bulk":        {listing(t, m, client.Popular), early, client.NotSpam},
+			"its words are cleared":  {clearedCopy{denounced(t, m, client.Popular), m.Keys[0].Fingerprint}, late, client.NotSpam},
+			"its listing has lapsed": {&eagerNetwork{}, late, ""},
+			"the node is stale":      {denounced(t, m, client.Stale), early, ""},
+		} {
+			if tc.c.Exempt = j.Exempt(tc.n, tc.c); j.Now(tc.n, tc.c, now) != tc.want {
+				t.Errorf("signed by %q, if %s: got %q, want %q", signer, name, j.Now(tc.n, tc.c, now), tc.want)
+			}
+		}
+	}
+}

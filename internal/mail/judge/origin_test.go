@@ -101,7 +101,7 @@ func TestOnlyAKnownSenderOrATrueAnswerVouchesForANetwork(t *testing.T) {
 		if err := j.Senders.Edit([]client.SenderEdit{{Domain: "club.example", Rule: client.RuleKnown}}); err != nil {
 			t.Fatal(err)
 		}
-		j.Stock.Sent.Add([]client.Hex{fingerprint.MessageID(" <ours@relay.example>")}, now)
+		j.Accepted(client.Acceptance{Own: " <ours@relay.example>"}, now)
 		j.Judge(&eagerNetwork{reported: map[string]bool{}}, tc.earlier, now)
 		f, _ := j.Judge(denouncedBy(seededJudge(t), delivered(campaigned, "", bot), client.Popular), delivered(desktop+text, "", neighbour), now)
 		if (f.Score == 0) != tc.vouches {

@@ -163,6 +163,7 @@ func (s *session) EndOfMessage(m protocol.Modifier) (*protocol.Response, error) 
 	s.describeArrival(m)
 	switch earlier, passed := s.site.Passed(s.arrival); {
 	case s.outgoing:
+		s.config.Scanner.Sent(log, s.message)
 		return s.skip(log, m, scan.Own, "")
 	case s.site.Repeats(s.arrival): // This is the end of the server's list of milters.
 		s.confirm(log, s.result)

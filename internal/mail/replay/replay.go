@@ -116,7 +116,9 @@ func (r *relay) receive(n *network, m *Message) {
 	}
 	if m.Seed && m == r.seeds[len(r.seeds)-1] {
 		for _, seed := range r.seeds {
-			r.Stock.Origins.Add(fingerprint.Origins(seed.told), m.Arrived)
+			if m.Arrived.Sub(seed.Arrived) < SeedAge {
+				r.Stock.Origins.Add(fingerprint.Origins(seed.told), m.Arrived)
+			}
 		}
 	}
 }

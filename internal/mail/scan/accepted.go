@@ -30,6 +30,30 @@ func (s *Scanner) Accepted(log *slog.Logger, result string) {
 	}
 }
 
+// maxSentNotes are on their way to the node at once. A further one is dropped, which loses only a chance to learn.
+const maxSentNotes = 64
+
+// Sent tells the node of a message that a user has logged in to send, so that it can trust the answers. The message does not wait for that.
+func (s *Scanner) Sent(log *slog.Logger, in *Incoming) {
+	h := readHeader(in.raw)
+	id := h.Get("Message-ID")
+	if id == "" || len(id) > maxAddressBytes {
+		return
+	}
+	if s.sentNotes.Add(1) > maxSentNotes {
+		s.sentNotes.Add(-1)
+		return
+	}
+	go func() {
+		defer s.sentNotes.Add(-1)
+		ctx, cancel := context.WithTimeout(context.Background(), s.config.Timeout)
+		defer cancel()
+		if _, err := s.config.Node.Accepted(ctx, client.Acceptance{Own: id}); err != nil {
+			log.Warn("the node was not told of a user's message, and will learn nothing from its answers", "error", err)
+		}
+	}()
+}
+
 func (s *Scanner) takeAcceptance(w http.ResponseWriter, r *http.Request, log *slog.Logger) {
 	result, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxResultBytes))
 	if err != nil || !resultForm.Match(result) {

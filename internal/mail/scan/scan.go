@@ -72,6 +72,8 @@ type Scanner struct {
 	shelf    shelf
 	// unshelved counts the messages that wait for the node, and are not on disk.
 	unshelved atomic.Int32
+	// sentNotes counts those of users' messages that are on their way to the node.
+	sentNotes atomic.Int32
 	// lately has hashes of recent live messages' keys. A repeat takes nothing of the node's rate.
 	lately [1024]atomic.Uint32
 	tally  *tally

@@ -1,7 +1,8 @@
 // Package stock remembers the traits of mail that a relay has reason to trust: replies, and that of known or familiar senders.
 //
 // Banners, footers and templates turn up in such mail, so once they are stock they give no stranger's letter a hint.
-// Stock can be learnt again, and losing it costs only some false hints.
+// So it is with the networks and the mailers of wanted mail, and with authors who write again.
+// Stock can be learnt or seeded again, and losing it costs only some hints, false or true.
 package stock
 
 import (
@@ -38,6 +39,8 @@ type Stock struct {
 	Sent Set
 	// Regulars has the authors whose mail has come unscored on an earlier day.
 	Regulars Regulars
+
+	dir string
 }
 
 // Learn makes every member of the traits stock.

@@ -2,6 +2,7 @@ package stock
 
 import (
 	"encoding/binary"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -65,4 +66,22 @@ func FuzzDecode(f *testing.F) {
 			t.Errorf("it has fewer members than it says: %v", numbers)
 		}
 	})
+}
+
+func TestEverySetOutlastsARestartAndABrokenOneCostsNoOther(t *testing.T) {
+	var before, after Stock
+	dir, member := t.TempDir(), trait(1).Members
+	if err := before.Open(dir); err != nil {
+		t.Fatal(err)
+	}
+	before.Origins.Add(member, start)
+	before.Sent.Add(member, start)
+	before.Regulars.Meet(member[0], start)
+	before.Regulars.Meet(nil, start.AddDate(0, 0, 1))
+	if err := errors.Join(before.Flush(), os.WriteFile(filepath.Join(dir, "stock.v1"), []byte("cut"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if err := after.Open(dir); err == nil || !after.Origins.Seeded() || !after.Sent.Has(member[0]) || !after.Regulars.Met(member[0], start) {
+		t.Errorf("a set is lost, or the broken one went unnoticed (%v)", err)
+	}
 }

@@ -20,7 +20,7 @@ func (s *server) accepted(r *http.Request) (any, error) {
 	if err := readJSON(r, &a); err != nil {
 		return nil, err
 	}
-	if a.Signer == "" || a.Status == "" {
+	if a.Own == "" && (a.Signer == "" || a.Status == "") {
 		return nil, malformed("give the message's signer, and the status that it was answered with")
 	}
 	standing := s.standing()

@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/hex"
 	"net/http"
+	"time"
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -42,6 +43,9 @@ func (s *server) copies(r *http.Request) (any, error) {
 	view := s.view()
 	for i, c := range page.Copies {
 		page.Copies[i].Exempt = s.local.Mail.Exempt(view, c)
+		if q.Now {
+			page.Copies[i].Now = s.local.Mail.Now(view, page.Copies[i], time.Now())
+		}
 	}
 	if err := s.local.Mail.Copies.TrackExempt(page.Copies); err != nil {
 		return nil, refuse(http.StatusInsufficientStorage, "%v", err)

@@ -281,7 +281,7 @@ func (s *server) allow(r *http.Request) (any, error) {
 }
 
 func (s *server) senders(*http.Request) (any, error) {
-	return client.Senders{Standing: s.standing(), Senders: s.local.Mail.Senders.All(time.Now())}, nil
+	return client.Senders{Standing: s.standing(), Senders: s.local.Mail.Senders.All(time.Now()), Seeded: s.local.Mail.Stock.Origins.Seeded()}, nil
 }
 
 func (s *server) editSenders(r *http.Request) (any, error) {
@@ -292,15 +292,24 @@ func (s *server) editSenders(r *http.Request) (any, error) {
 	if err := checkBatch("edits", body.Edits); err != nil {
 		return nil, err
 	}
-	senders := s.local.Mail.Senders
+	if err := fingerprint.CheckMembers(body.Origins...); err != nil {
+		return nil, malformed("%v", err)
+	}
+	senders, stock := s.local.Mail.Senders, &s.local.Mail.Stock
 	if err := senders.Commit(body.Edits); errors.Is(err, known.ErrUnsaved) {
 		return nil, refuse(http.StatusInsufficientStorage, "%v", err)
 	} else if err != nil {
 		return nil, malformed("%v", err)
 	}
+	if len(body.Origins) > 0 {
+		stock.Origins.Add(body.Origins, time.Now())
+		if err := stock.Flush(); err != nil {
+			return nil, refuse(http.StatusInsufficientStorage, "%v", err)
+		}
+	}
 	edited := []client.Sender{}
 	for _, e := range body.Edits {
 		edited = append(edited, senders.Describe(e.Domain, time.Now()))
 	}
-	return client.Senders{Standing: s.standing(), Senders: edited}, nil
+	return client.Senders{Standing: s.standing(), Senders: edited, Seeded: stock.Origins.Seeded()}, nil
 }

@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os/exec"
+	"strings"
+
+	"github.com/samber/lo"
+	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/internal/mail/sweep"
+)
+
+func newSweep() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "sweep",
+		Short: "Move unread copies of reported spam to Junk, and back if they are cleared",
+		Long: `Move the unread copies of reported spam from your users' inboxes to Junk, through Dovecot.
+
+It finds the last week's mail that would now be "spam". One that it has moved goes back to the inbox
+if it is cleared, if its fingerprint is allowed, or if this site's own reports of it are withdrawn.
+It deletes nothing, and leaves alone what a user has read, flagged, filed elsewhere or moved back.
+
+Run it each minute, on the node's machine, as a user who may run doveadm. It prints a line for each move.`,
+		Example: "  sudo tallyfold sweep --dry-run\n  sudo tallyfold sweep --junk INBOX.Spam --user '*@example.org'",
+		Args:    cobra.NoArgs,
+	}
+	a, flags := newAsker(cmd), cmd.Flags()
+	var s sweep.Sweeper
+	flags.BoolVar(&s.DryRun, "dry-run", false, "print the moves, and make none")
+	flags.StringVar(&s.Junk, "junk", "Junk", "the `folder` for spam; it is made for a user who has none")
+	flags.StringArrayVar(&s.Dovecot.Users, "user", nil, "sweep only for this `user`, who may have wildcards (default: all that Dovecot can list)")
+	doveadm := flags.String("doveadm", "doveadm", "the `command` that runs doveadm, such as \"docker exec mail doveadm\"")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if s.Junk == "" || strings.EqualFold(s.Junk, "INBOX") || strings.ContainsAny(s.Junk, "*%") {
+			return errors.New("--junk must name one folder, other than INBOX")
+		}
+		s.Dovecot.Command = strings.Fields(*doveadm)
+		if _, err := exec.LookPath(lo.FirstOrEmpty(s.Dovecot.Command)); err != nil {
+			return fmt.Errorf("%w; install Dovecot, or give --doveadm", err)
+		}
+		node, err := a.connect()
+		if err != nil {
+			return err
+		}
+		if standing, err := node.Status(cmd.Context()); err == nil && standing.Stale {
+			cmd.PrintErrln("The node is stale, so some moves may wait for a later sweep; `tallyfold status` says why.")
+		}
+		copies, err := node.CopiesNow(cmd.Context())
+		if err != nil {
+			return advise(err, a.api.address)
+		}
+		out, verb := cmd.OutOrStdout(), lo.Ternary(s.DryRun, "would move", "moved")
+		s.Tell = func(m sweep.Move) {
+			if a.json {
+				_ = json.NewEncoder(out).Encode(m) // The moves matter more than their log.
+			} else {
+				fmt.Fprintf(out, "%s: %s to %s: queue_id=%s message_id=%s\n", m.User, verb, m.To, m.QueueID, m.MessageID)
+			}
+		}
+		return s.Run(cmd.Context(), copies)
+	}
+	return cmd
+}
