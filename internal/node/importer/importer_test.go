@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/core/plane"
 	"tallyfold.org/tallyfold/internal/core/shelf"
@@ -164,6 +165,17 @@ func TestWhatAPeerVouchesFor(t *testing.T) {
 		if s, _ := start(t, logOf(tc.records...), n, n.Next(10)); !slices.Equal(s.State(), tc.want.Pack()) {
 			t.Errorf("%s: it states %x, want %x", tc.name, s.State(), tc.want.Pack())
 		}
+	}
+}
+
+// With so much mail planned, those releases kept 25 minutes of the day that was chosen.
+func TestAPeerVouchesOnlyForTheWindowThatItsReleaseKept(t *testing.T) {
+	n := rulestest.New(7, func(s *roster.Sizes) { s.Window = roster.Window{Seconds: 86400, DailyMail: 5_000_000} })
+	const now = 100
+	kept := now - uint64(25*time.Minute/n.Genesis.Epoch)
+	s, _ := start(t, logOf(record(caughtUp, 1, now), record(window, 0, now, numbers(wholeForm), numbers(1, now))), n)
+	if want := (plane.Statement{Lost: kept, Eras: []plane.Era{{Version: 1, Own: kept}}}); !slices.Equal(s.State(), want.Pack()) {
+		t.Errorf("it states %x, want %x", s.State(), want.Pack())
 	}
 }
 

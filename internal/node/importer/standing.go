@@ -3,11 +3,15 @@ package importer
 // This file works out what a peer can vouch for, from the notes that it made of catching up and of losses.
 
 import (
+	"cmp"
 	"math"
+	"slices"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/core/plane"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -90,6 +94,24 @@ func after(last uint64) uint64 {
 
 func (s *standing) lose(epoch uint64) { s.leftOut = max(s.leftOut, after(epoch)) }
 
+// loseOutgrown allows for the versions under which those releases kept a shorter window than was chosen, since it did not fit their memory.
+func (s *standing) loseOutgrown(g *genesis.Genesis, rosters *roster.Chain, reached uint64) {
+	const fitted, day = 768 << 20 / 4 / 320, 24 * time.Hour // The first is in reports.
+	until := reached
+	for _, r := range slices.Backward(rosters.Versions()) {
+		if r.FromEpoch > reached {
+			continue
+		}
+		committees := max(2, r.Len()/r.Sizes.CommitteeSize)
+		daily := cmp.Or(r.Sizes.Window.DailyMail, roster.DefaultDailyMail) * (2 * r.Len() / committees)
+		fits := time.Duration(float64(fitted) / float64(daily) * float64(day))
+		if kept := cmp.Or(fits.Truncate(day), fits.Truncate(time.Hour), fits.Truncate(time.Minute)); kept < r.Sizes.Window.Chosen() {
+			s.lose(rules.Before(until, uint64(kept/g.Epoch)+1))
+		}
+		until = r.FromEpoch
+	}
+}
+
 // statement says no more than the peer's own release would have signed for.
 func (s *standing) statement(g *genesis.Genesis, rosters *roster.Chain) plane.Statement {
 	reached := s.caughtUp
@@ -97,6 +119,7 @@ func (s *standing) statement(g *genesis.Genesis, rosters *roster.Chain) plane.St
 		reached = max(reached, s.window.numbers[r.Version])
 	}
 	r := rosters.At(reached)
+	s.loseOutgrown(g, rosters, reached)
 	era, handedOver := plane.Era{Version: r.Version, Own: s.leftOut}, uint64(0)
 	if r.Version > 1 {
 		handedOver = r.FromEpoch + handover
