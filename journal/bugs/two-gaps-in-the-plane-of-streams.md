@@ -24,7 +24,7 @@ Those that print the checker's totals show no false listing and no lost report. 
 | `TestBusyMachinesGetThroughTwoRosterChanges` | 54 of 1,160 items are late, and one count |
 | `TestPromiseOneReturnsAfterTenTimesTheCapacity` | all twelve peers are still stale when items fall due after the relief |
 | `TestAFloodOfClaimsLeavesSlowPeersCurrent` | on thin lines, some listings do not last for an unbroken epoch |
-| `TestMailThatCameEarlyInALongCutCountsWithALaterCopy` | among 130, 976 of 2,080 listings are in time. It passes at `70cfddbf`, and fails from `c7c5657a` on. Until it passes, the planted bug "a report that comes late is passed over" shows nothing |
+| `TestMailThatCameEarlyInALongCutCountsWithALaterCopy` | no fault of the plane: [the test held by luck](../ported-tests.md#the-keepers-scenes), in both |
 | `TestFullLinesGoOnListingWhileLiarsMisstateThePace` | in one case, a listing took 11.0 s an epoch after the relief |
 | `TestABurstOfCampaignsIsPushedBack` | one sampled report of 59 is saved too late |
 | `TestAJuryIsNarrowAgainSoonAfterACut` | one ballot is still wide 8 s after the heal. It passes at `65ff7c7f` |

@@ -1,13 +1,19 @@
 package sim
 
 import (
+	"encoding/hex"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+
+	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // needTallies fails a run in which members seldom signed: a stale tally breaks no promise.
@@ -54,17 +60,18 @@ func TestAWeekOfRostersRestartsAndWipes(t *testing.T) {
 
 func TestMailThatCameEarlyInALongCutIsCounted(t *testing.T) {
 	t.Parallel()
-	deliverAcrossALongCut(t, trace.Line{T: 2, To: []int{0, 1, 2, 3}})
+	deliverAcrossALongCut(t, 100*time.Second, 100*time.Second, trace.Line{T: 2, To: []int{0, 1, 2, 3}})
 }
 
+// A listing is shown 6 to 9 s after its certificate, as the heads fall. So only the certificate has a tight limit.
 func TestMailThatCameEarlyInALongCutCountsWithALaterCopy(t *testing.T) {
 	t.Parallel()
-	deliverAcrossALongCut(t, trace.Line{T: 2, To: []int{0, 1, 2}}, trace.Line{T: 90, To: []int{3}})
+	deliverAcrossALongCut(t, 93*time.Second, 103*time.Second, trace.Line{T: 2, To: []int{0, 1, 2}}, trace.Line{T: 90, To: []int{3}})
 }
 
 // The checker owes this to no holder that is out of reach, so the test looks at the lists itself.
 // With up to six committees the holder is in one of every item's, and has its report as a member too.
-func deliverAcrossALongCut(t *testing.T, copies ...trace.Line) {
+func deliverAcrossALongCut(t *testing.T, certifiedBy, shownBy time.Duration, copies ...trace.Line) {
 	for _, nodes := range []int{7, 130}[:size(1, 2)] {
 		hs := newHardship(t, "steady", workload.Options{Nodes: nodes, Window: time.Hour, Epochs: 10, Rate: 0.001})
 		items, others := map[string]bool{}, make([]int, nodes-1)
@@ -81,15 +88,26 @@ func deliverAcrossALongCut(t *testing.T, copies ...trace.Line) {
 		}
 		hs.add(trace.Line{T: 1, Fault: trace.Partition, Sides: [][]int{{0}, others}},
 			trace.Line{T: 70, Fault: trace.Restart, Peers: []int{0}}, trace.Line{T: 80, Fault: trace.Heal})
+		certified := make([]int, nodes) // by peer
+		hs.ticked = func(at time.Duration, id roster.ID, l *list.List) {
+			if at < certifiedBy-time.Second || at >= certifiedBy {
+				return
+			}
+			certified[id] = lo.CountBy(lo.Keys(items), func(item string) bool {
+				e, _ := l.Certified(lo.Must(evidence.NewItem(evidence.Stamp, lo.Must(hex.DecodeString(item)))))
+				return e.Count == 4
+			})
+		}
 		h, _ := hs.run(t)
+		needCases(t, "certificates after the heal", lo.Sum(certified), nodes*len(items))
 		listings := map[[2]int]bool{}
 		for _, l := range h.Lists {
 			for _, id := range l.Entries {
-				if e := h.Entries[id]; items[h.Items[e.Item].Fingerprint] && e.Count == 4 && l.Received < 100*time.Second {
+				if e := h.Entries[id]; items[h.Items[e.Item].Fingerprint] && e.Count == 4 && l.Received < shownBy {
 					listings[[2]int{l.Peer, int(e.Item)}] = true
 				}
 			}
 		}
-		needCases(t, "listings two epochs after the heal", len(listings), nodes*len(items))
+		needCases(t, "listings after the heal", len(listings), nodes*len(items))
 	}
 }
