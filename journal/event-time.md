@@ -26,7 +26,7 @@ In a test with 40,000 items, more than a queue holds, all are listed.
 We believed that the list's memory made that safe. It did not, in two ways, and neither showed in the tests that we had.
 
 - **A new disk has no memory.** After seven members had been wiped in turn, they listed an old campaign again. Growth would do the same. A peer now proves nothing from before its disk had the list (`TestWipesInTurnRepeatNoListing`).
-  The price is that a very late report lists nothing if every keeper's disk is newer than its epoch.
+  A very late report then listed nothing if every keeper's disk was newer than its epoch. So a member that signs a seal of late reports now proves those too: their holders have no receipts, so they are new (`TestVeryLateMailIsListedThoughEveryKeepersDiskIsNewer`).
 - **Each restart offered all that was in doubt again.** After an overload, the simulator's closing restarts and wipes repeated listings of 27 and 43 epochs before. A peer now logs how far it has got.
 
 The first note of those two epochs was dropped with its file during a long cut. A restart then lost a listing. A used disk with no note now counts as an old one, since a repeat is the lesser harm.

@@ -5,7 +5,9 @@ package plane
 import (
 	"slices"
 
+	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // Expire drops the shelves that are over, given an epoch that has surely begun.
@@ -39,6 +41,18 @@ func (p *Plane) horizon(surely uint64) uint64 {
 		first, over = max(first, t.epoch+1), over-p.Shelves.KeptOn(t.epoch)
 	}
 	return first
+}
+
+// noteUnsaved has the prover look at the late reports of a seal, even if this disk is too new to know what was listed then.
+func (p *Plane) noteUnsaved(t *table, reports []evidence.Report) {
+	if p.recent(t.epoch) {
+		return
+	}
+	for _, r := range reports {
+		if p.found = p.Shelves.Find(r.Item, p.found[:0]); len(p.found) >= p.seat.Sizes().Need {
+			p.out.Grown = append(p.out.Grown, role.Growth{Item: r.Item, Epoch: t.epoch, Holder: r.Holder, Unsaved: true})
+		}
+	}
 }
 
 // memoryFor returns how much of some bound on memory the peer has. One among very many needs most of its own for the roster and the list.

@@ -105,6 +105,7 @@ func (p *Plane) findRoot(t *table, s *awaitedSeal) bool {
 	if batches == nil {
 		return false
 	}
+	p.noteUnsaved(t, reports)
 	root := rules.NewSeal(batches...).Root
 	s.root, s.mark = root[:], p.awaitDisk(s.Flag)
 	return true

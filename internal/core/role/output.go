@@ -25,6 +25,8 @@ type Growth struct {
 	Epoch uint64
 	// Holder is that of the report. Only streams say it.
 	Holder roster.ID
+	// Unsaved says that its holder has only now asked for a receipt, so that no listing is likely to have had it.
+	Unsaved bool
 }
 
 // An Offence is a kind of message from a neighbour. For the kinds that peers carry without

@@ -8,6 +8,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -34,7 +36,7 @@ func (p *Prover) plan(now role.Moment, d dossier) (best plan, news bool) {
 	}
 	// An entry covers all earlier epochs. So one of those adds something only if it has more holders.
 	covered := p.seat.Sizes().Need - 1
-	for epoch, holders := range d.epochs(max(d.from, p.RemembersFrom, rules.Before(now.Epoch+2, rules.MaxLate))) {
+	for epoch, holders := range d.epochs(max(d.from, lo.Ternary(d.unsaved, 0, p.RemembersFrom), rules.Before(now.Epoch+2, rules.MaxLate))) {
 		if holders <= covered {
 			continue
 		}

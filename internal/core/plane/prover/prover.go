@@ -73,7 +73,9 @@ type watch struct {
 	from uint64
 	// From unsettled on, what is in doubt is proved too.
 	unsettled uint64
-	grownAt   time.Duration
+	// unsaved says that it has gained a report which is new to the network, however old.
+	unsaved bool
+	grownAt time.Duration
 	// spoiled has the rows that were found false.
 	spoiled map[shelf.Place]bool
 
@@ -152,7 +154,7 @@ func (p *Prover) TakeUpdate(u rules.VerifiedUpdate) {
 func (p *Prover) TakeGrowth(now role.Moment, g role.Growth) {
 	p.notePresence(now, g)
 	w, epoch := p.watch(now, g.Item, g.Epoch), p.seat.EpochLength()
-	w.grownAt = now.Mono
+	w.grownAt, w.unsaved = now.Mono, w.unsaved || g.Unsaved
 	w.recountAt = max(w.recountAt, min(w.settleBy, now.Mono+params.Turn(epoch)))
 	p.noteListing(w)
 	switch listed := p.list.Covered(g.Item, g.Epoch); {
