@@ -71,6 +71,7 @@ func TestThePackage(t *testing.T) {
 			run(t, run(t, "", "dpkg-deb", "--info", filepath.Join(out, name+".deb"), script), "sh", "-n")
 		}
 	})
+	t.Run("a newcomer gets to a scored message by the README", func(t *testing.T) { checkNewcomer(t, out) })
 	t.Run("systemd finds the units sound and confined", func(t *testing.T) { checkUnits(t, root) })
 }
 

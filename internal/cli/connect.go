@@ -1,51 +1,202 @@
 package cli
 
 import (
-	"cmp"
-	"net/http"
-	"os"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/node/access"
-	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/authority/remote"
+	"tallyfold.org/tallyfold/internal/mail/connect"
 )
 
-// askTimeout is longer than any wait of a node's own.
-const askTimeout = 90 * time.Second
+// reloadPatience is how long mail software may take to work by its new settings.
+const reloadPatience = 15 * time.Second
 
-// endpoint holds the flags that say where a node's API is, and how to be let in.
-type endpoint struct{ address, tokenFile string }
+// testMessage says that it is automatic, so that no count of its copies marks it.
+const testMessage = `From: Tallyfold <postmaster@tallyfold.invalid>
+Subject: Tallyfold is connected
+Date: %s
+Auto-Submitted: auto-generated
 
-func apiFlag(cmd *cobra.Command, api *endpoint) {
-	cmd.Flags().StringVar(&api.address, "api", cmp.Or(os.Getenv("TALLYFOLD_API"), home.DefaultAPI), "the `address` of the node's API (or set TALLYFOLD_API)")
-	cmd.Flags().StringVar(&api.tokenFile, "token-file", os.Getenv("TALLYFOLD_TOKEN_FILE"), "the `file` with the API's token, if it has one (or set TALLYFOLD_TOKEN_FILE)")
+This message has come through Tallyfold's milter. Its X-Tallyfold header shows what the node made of it.
+`
+
+// changeFlags are those of a command that changes another program's settings.
+type changeFlags struct{ dryRun, undo bool }
+
+func (f *changeFlags) add(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "show the changes, and make none")
+	cmd.Flags().BoolVar(&f.undo, "undo", false, "take Tallyfold out again")
 }
 
-// connect returns a client that calls through via, or if that is nil, one for a single command.
-func (e endpoint) connect(via *http.Client) (*client.Client, error) {
-	c := client.New(e.address, cmp.Or(via, &http.Client{Timeout: askTimeout}))
-	if e.tokenFile == "" {
-		return c, nil
+// postfixFlags say which Postfix is meant, and where a message is to go.
+type postfixFlags struct{ config, service, to string }
+
+func (f *postfixFlags) add(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.config, "config", "", "the `folder` of Postfix's main.cf (default: Postfix's own)")
+	cmd.Flags().StringVar(&f.service, "service", "", "the `name` in master.cf of the service that takes strangers' mail (default: all on port 25)")
+	cmd.Flags().StringVar(&f.to, "to", "postmaster", "the `address` to send the message to")
+}
+
+func newConnect() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "connect {postfix | rspamd}",
+		Short: "Have Postfix or Rspamd use Tallyfold, or undo that",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			return errors.New("say `tallyfold connect postfix`, or `rspamd`; the manual has recipes for other programs")
+		},
 	}
-	token, err := access.ReadToken(e.tokenFile)
-	return c.WithToken(token), err
+	cmd.AddCommand(newConnectPostfix(), newConnectRspamd())
+	return cmd
 }
 
-// connectIn is connect, once e is pointed at the node that runs in dir, if that is not empty.
-func (e *endpoint) connectIn(dir string, via *http.Client) (*client.Client, error) {
-	if dir != "" {
-		config, err := home.ReadConfig(dir)
-		if err != nil {
-			return nil, err
+type connectPostfixOptions struct {
+	changeFlags
+	postfixFlags
+	milter string
+}
+
+func newConnectPostfix() *cobra.Command {
+	var o connectPostfixOptions
+	cmd := &cobra.Command{
+		Use:   "postfix",
+		Short: "Have Postfix show its mail to the milter",
+		Long: `This adds Tallyfold to main.cf and master.cf, and prints each change. Your own milters and header checks stay in force.
+It then reloads Postfix, tries the path to the node, and sends the postmaster a test message.
+
+It can be given again at any time, and adds only what is missing. --undo takes out what it has added, and keeps your later edits.`,
+		Example: "  sudo tallyfold connect postfix\n  sudo tallyfold connect postfix --milter 10.0.0.1:7402",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			postfix, err := connect.ReadPostfix(cmd.Context(), o.config)
+			switch {
+			case err != nil:
+				return err
+			case o.undo:
+				return o.disconnect(cmd.Context(), cmd.OutOrStdout(), postfix)
+			}
+			return o.connect(cmd.Context(), cmd.OutOrStdout(), postfix)
+		},
+	}
+	o.changeFlags.add(cmd)
+	o.postfixFlags.add(cmd)
+	cmd.Flags().StringVar(&o.milter, "milter", "", "the milter's `address`: HOST:PORT, or unix:PATH as Postfix sees it (default: the one that is set, or else 127.0.0.1:7402)")
+	return cmd
+}
+
+func (o connectPostfixOptions) connect(ctx context.Context, out io.Writer, postfix *connect.Postfix) error {
+	if o.milter != "" && !strings.HasPrefix(o.milter, "unix:") {
+		o.milter = "inet:" + strings.TrimPrefix(o.milter, "inet:")
+	}
+	ports, err := postfix.Ports(o.service)
+	if err != nil {
+		return err
+	}
+	plan, err := postfix.Plan(ports, o.milter)
+	if err != nil {
+		return err
+	}
+	if err := checkMilter(ctx, plan.Milter); err != nil && !o.dryRun {
+		return err
+	}
+	showChanges(out, postfix.Dir, plan.Changes)
+	for _, note := range plan.Notes {
+		fmt.Fprintln(out, note)
+	}
+	if o.dryRun {
+		return nil
+	}
+	if len(plan.Changes) > 0 {
+		if err := plan.Apply(ctx, o.service); err != nil {
+			return err
 		}
-		*e = e.in(dir, config)
 	}
-	return e.connect(via)
+	if !postfix.Running(ctx) {
+		fmt.Fprintln(out, "Postfix is not running. Start it, and give this again to try the path.")
+		return nil
+	}
+	if err := postfix.Reload(ctx); err != nil {
+		return err
+	}
+	return o.try(ctx, out, postfix, ports)
 }
 
-func (e endpoint) in(dir string, config home.Config) endpoint {
-	return endpoint{config.LocalAPI(), cmp.Or(e.tokenFile, config.TokenPath(dir))}
+// checkMilter keeps Postfix from waiting, for each client, at an address that has no milter.
+func checkMilter(ctx context.Context, milter string) error {
+	address, byTCP := strings.CutPrefix(milter, "inet:")
+	if !byTCP { // The path is within Postfix's queue.
+		return nil
+	}
+	conn, err := (&net.Dialer{Timeout: reloadPatience}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return fmt.Errorf("no milter answers (%w); start it with `tallyfold setup --alone` or `systemctl enable --now tallyfold-milter`, or name its address with --milter", err)
+	}
+	return conn.Close()
+}
+
+func (o connectPostfixOptions) try(ctx context.Context, out io.Writer, postfix *connect.Postfix, ports []connect.Setting) error {
+	for _, port := range ports {
+		if err := patiently(ctx, func() error { return postfix.Probe(ctx, port) }); err != nil {
+			return fmt.Errorf("the settings are made, but at %s %w; `tallyfold doctor` looks for the cause, and --undo takes them back", port, err)
+		}
+	}
+	fmt.Fprintln(out, "Postfix reaches the milter, and that its node.")
+	id, err := postfix.Send(ctx, ports[0], o.to, fmt.Appendf(nil, testMessage, time.Now().Format(time.RFC1123Z)))
+	if err != nil {
+		return fmt.Errorf("it is connected, but no test message was sent: %w", err)
+	}
+	fmt.Fprintf(out, "A test message for %s is queued as %s. It has an X-Tallyfold header.\n", o.to, id)
+	return nil
+}
+
+// patiently returns the last error, if try does not succeed within reloadPatience.
+func patiently(ctx context.Context, try func() error) error {
+	until := time.Now().Add(reloadPatience)
+	for {
+		if err := try(); err == nil || time.Now().After(until) || !remote.Sleep(ctx, 500*time.Millisecond) {
+			return err
+		}
+	}
+}
+
+func (o connectPostfixOptions) disconnect(ctx context.Context, out io.Writer, postfix *connect.Postfix) error {
+	changes, err := postfix.PlanUndo()
+	if err != nil {
+		return err
+	}
+	if showChanges(out, postfix.Dir, changes); o.dryRun {
+		return nil
+	}
+	if err := postfix.Undo(ctx, changes); err != nil || !postfix.Running(ctx) {
+		return err
+	}
+	return postfix.Reload(ctx)
+}
+
+func showChanges(out io.Writer, dir string, changes []connect.Change) {
+	if len(changes) == 0 {
+		fmt.Fprintf(out, "Nothing in %s needs to change.\n", dir)
+	}
+	for _, file := range []string{"main.cf", "master.cf"} {
+		heading := dir + "/" + file + ":\n"
+		for _, c := range changes {
+			if c.Setting.File() != file {
+				continue
+			}
+			fmt.Fprint(out, heading)
+			if heading = ""; c.Was != nil {
+				fmt.Fprintf(out, "- %s = %s\n", c.Setting, *c.Was)
+			}
+			if c.Now != nil {
+				fmt.Fprintf(out, "+ %s = %s\n", c.Setting, *c.Now)
+			}
+		}
+	}
 }

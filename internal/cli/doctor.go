@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyfold.org/tallyfold/internal/mail/connect"
 	"tallyfold.org/tallyfold/internal/node/doctor"
 )
 
@@ -21,15 +22,29 @@ const packagedDir = "/var/lib/tallyfold/node"
 func newDoctor() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "doctor",
-		Short: "Check a node's settings, roster, authorities, seed, keys, disk, clock, ports, juries and neighbours",
+		Short: "Check a node's settings, roster, authorities, seed, keys, disk, clock, ports, juries and neighbours, and the path of its mail",
 		Long: `Doctor says what is wrong with a node, running or not, and how to put it right. It
-changes nothing. It exits with 1 if a check fails, but not for a warning.`,
+changes nothing. It exits with 1 if a check fails, but not for a warning.
+
+If Postfix or Rspamd on this machine has been connected, it tries the path from there to the node. That delivers no mail.`,
 		Args: cobra.NoArgs,
 	}
 	dir := cmd.Flags().String("dir", "", "the node's folder (default: the first of ., node and follower that has a node.toml, or else "+packagedDir+")")
 	asJSON := cmd.Flags().Bool("json", false, "print the findings as JSON")
+	var mail doctor.MailPath
+	cmd.Flags().StringVar(&mail.PostfixDir, "postfix", "", "the `folder` of Postfix's main.cf (default: Postfix's own)")
+	cmd.Flags().StringVar(&mail.Service, "service", "", "the `name` in master.cf of the service that takes strangers' mail (default: all on port 25)")
+	cmd.Flags().StringVar(&mail.Rspamd, "rspamd", "", "the `address` of Rspamd's normal worker (default "+connect.DefaultRspamd+")")
+	noNode := cmd.Flags().Bool("mail-only", false, "check only the path of mail, as on a mail host that has no node of its own")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		findings := doctor.Examine(cmd.Context(), likelyDir(*dir))
+		var findings []doctor.Finding
+		if !*noNode {
+			findings = doctor.Examine(cmd.Context(), likelyDir(*dir))
+		}
+		mail.Expected = *noNode || filepath.Clean(likelyDir(*dir)) == packagedDir
+		if findings = append(findings, mail.Examine(cmd.Context())...); len(findings) == 0 {
+			return errors.New("this machine has neither Postfix nor a connected Rspamd")
+		}
 		if !*asJSON {
 			showFindings(cmd.OutOrStdout(), findings)
 		} else if err := json.NewEncoder(cmd.OutOrStdout()).Encode(findings); err != nil {

@@ -58,7 +58,9 @@ func newMilter() *cobra.Command {
 		Long: `Run a milter for Postfix, until SIGINT or SIGTERM. SIGHUP does nothing.
 
 It shows a node each message, and writes the answer in an X-Tallyfold header.
-While the node is stale, slow or down, mail is delivered. In Postfix's main.cf:
+While the node is stale, slow or down, mail is delivered.
+
+"tallyfold connect postfix" makes the settings for it. By hand, they are these in main.cf:
 
   tallyfold = { inet:127.0.0.1:7402, protocol=6, default_action=accept, connect_timeout=5s, command_timeout=10s, content_timeout=30s }
   smtpd_milters = $tallyfold, $tallyfold

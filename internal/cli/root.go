@@ -28,6 +28,8 @@ func Commands() []*cobra.Command {
 		newRun(),
 		newFollow(),
 		newMilter(),
+		newConnect(),
+		newSend(),
 		newSenders(),
 		newAllow(),
 		newReport(),

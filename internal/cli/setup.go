@@ -8,8 +8,10 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -117,8 +119,12 @@ func (o setupOptions) milterFlags() []string {
 
 // checkPorts comes before anything is written, since a service would fail only later.
 func (o setupOptions) checkPorts() error {
-	if _, err := access.ParseNetworks(o.hosts); err != nil {
+	networks, err := access.ParseNetworks(o.hosts)
+	if err != nil {
 		return fmt.Errorf("--hosts: %w", err)
+	}
+	if slices.ContainsFunc(networks, func(p netip.Prefix) bool { return p.Bits() == 0 }) {
+		return errors.New("--hosts: that is everybody, who could then have any mail marked; name only your mail hosts")
 	}
 	for _, port := range [][2]string{{"--listen", o.milterAt(o.listen, milterPort)}, {"--scan", o.milterAt(o.scan, scanPort)}} {
 		if err := access.CheckAddress(port[1]); err != nil {
@@ -187,6 +193,6 @@ func (o setupOptions) announce(ctx context.Context, out io.Writer, config home.C
 		return err
 	}
 	fmt.Fprintf(out, "The node and the milter are running. The status page is http://%s/\n", config.LocalAPI())
-	fmt.Fprintln(out, "Next, connect your mail server: see `tallyfold milter --help`.")
+	fmt.Fprintln(out, "Next: sudo tallyfold connect postfix")
 	return nil
 }

@@ -22,11 +22,14 @@ import (
 // milterDefaults has the flags of the package's milter.
 const milterDefaults = "/etc/default/tallyfold-milter"
 
-// hasServices says whether the package is installed, and systemd runs this machine.
-func hasServices() bool {
-	_, noSystemd := os.Stat("/run/systemd/system")
-	return noSystemd == nil && isFile("/lib/systemd/system/tallyfold.service")
+// hasSystemd says whether that runs this machine.
+func hasSystemd() bool {
+	_, err := os.Stat("/run/systemd/system")
+	return err == nil
 }
+
+// hasServices says whether the package's can be started.
+func hasServices() bool { return hasSystemd() && isFile("/lib/systemd/system/tallyfold.service") }
 
 var milterOptionsLine = regexp.MustCompile(`(?m)^[ \t]*MILTER_OPTIONS=["']?([^"'\n]*)["']?[ \t\r]*$`)
 
@@ -58,10 +61,15 @@ func (o setupOptions) writeMilterDefaults(path string) error {
 
 // startServices restarts those that run, since their settings may be new.
 func startServices(ctx context.Context) error {
-	for _, verb := range []string{"enable", "restart"} {
-		if said, err := exec.CommandContext(ctx, "systemctl", verb, "tallyfold", "tallyfold-milter").CombinedOutput(); err != nil {
-			return fmt.Errorf("systemctl %s: %w: %s; `journalctl -u tallyfold -u tallyfold-milter` says why", verb, err, strings.TrimSpace(string(said)))
-		}
+	if err := systemctl(ctx, "enable", "tallyfold", "tallyfold-milter"); err != nil {
+		return err
+	}
+	return systemctl(ctx, "restart", "tallyfold", "tallyfold-milter")
+}
+
+func systemctl(ctx context.Context, verb string, units ...string) error {
+	if said, err := exec.CommandContext(ctx, "systemctl", append([]string{verb}, units...)...).CombinedOutput(); err != nil {
+		return fmt.Errorf("systemctl %s: %w: %s; `journalctl -u %s` says why", verb, err, strings.TrimSpace(string(said)), strings.Join(units, " -u "))
 	}
 	return nil
 }

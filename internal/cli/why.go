@@ -68,11 +68,13 @@ It changes nothing, and must be given on the node's own machine.`,
 			} else {
 				all, err = explainQueueID(ctx, node, name)
 			}
-			for i := 0; i < len(all) && err == nil; i++ {
-				all[i].flags = nodeFlags(cmd)
-				err = all[i].addEvidence(ctx, node)
+			if errors.Is(err, errUnknownID) {
+				return nil, fmt.Errorf("there is no file %q, and %w", args[0], err)
 			}
-			return all, err
+			if err != nil {
+				return nil, err
+			}
+			return all, addEvidence(ctx, node, all, nodeFlags(cmd))
 		}, showExplanations)
 		return err
 	}
@@ -88,6 +90,8 @@ func nodeFlags(cmd *cobra.Command) (flags string) {
 	}
 	return flags
 }
+
+var errUnknownID = errors.New("no message with that queue id has had a score in the last week")
 
 // explainQueueID returns several, newest first, if mail servers have used the id more than once.
 func explainQueueID(ctx context.Context, node *client.Client, id string) (all []explanation, err error) {
@@ -111,7 +115,7 @@ func explainQueueID(ctx context.Context, node *client.Client, id string) (all []
 		}
 	}
 	if err == nil && len(all) == 0 {
-		err = fmt.Errorf("there is no file %q, and no message with that queue id has had a score in the last week", id)
+		err = errUnknownID
 	}
 	return all, err
 }
@@ -164,6 +168,14 @@ func readSaved(in io.Reader, name, resolverAddress string) (m client.Message, ve
 		err = errors.New(refusal.Message)
 	}
 	return m, verdict, err
+}
+
+func addEvidence(ctx context.Context, node *client.Client, all []explanation, flags string) (err error) {
+	for i := 0; i < len(all) && err == nil; i++ {
+		all[i].flags = flags
+		err = all[i].addEvidence(ctx, node)
+	}
+	return err
 }
 
 func (e *explanation) addEvidence(ctx context.Context, node *client.Client) (err error) {

@@ -4,12 +4,16 @@ package judge
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/samber/lo"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 	"tallyfold.org/tallyfold/internal/mail/onsite"
 	"tallyfold.org/tallyfold/internal/mail/stock"
 )
@@ -98,14 +102,18 @@ func (j *Judge) NoteReport(r client.SpamReport, keys []client.Key, shared bool, 
 	return j.Site.Reports.Add(report)
 }
 
-// nameOf returns the key that stands for a reported message, whatever the stock. It is that of its whole, if it has one.
+// nameOf returns what stands for a reported message, whatever the stock: the key of its whole, or if it has none, a hash of its header.
 func nameOf(m client.Message) []byte {
-	return lo.FirstOrEmpty(SpamPlanFor(m, false, new(stock.Stock)).Report)
+	if own := SpamPlanFor(m, false, new(stock.Stock)).Own; len(own) > 0 {
+		return own[0]
+	}
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", m.From, m.Subject, m.MessageID))
+	return sum[:fingerprint.Size]
 }
 
 func filledIn(r client.Reporter) client.Reporter {
 	r.By = cmp.Or(r.By, client.ByUser)
-	r.User = lo.Ternary(r.By == client.ByUser, shown(r.User), "")
+	r.User = lo.Ternary(r.By == client.ByUser, strings.ToLower(shown(r.User)), "") // A login may be typed in either case.
 	return r
 }
 

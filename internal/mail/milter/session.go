@@ -87,6 +87,9 @@ func (s *session) Connect(host, _ string, port uint16, address string, _ protoco
 
 func (s *session) MailFrom(sender, _ string, m protocol.Modifier) (*protocol.Response, error) {
 	s.reset()
+	if s.isProbe(sender, m) {
+		return s.answerProbe()
+	}
 	program, _, _ := strings.Cut(m.Get(protocol.MacroMTAVersion), " ")
 	s.config.Scanner.Meet(s.config.Log, site.Server{Name: m.Get(protocol.MacroMTAFQDN), Program: program, Address: s.caller})
 	s.outgoing = m.Get(protocol.MacroAuthAuthen) != ""

@@ -216,6 +216,16 @@ func (s *Scanner) judge(ctx context.Context, m client.Message, node *client.Stat
 	return s.config.Node.Judge(ctx, m)
 }
 
+// Reach returns nil if the node answers this scanner, even with no epoch.
+func (s *Scanner) Reach() error {
+	ctx, cancel := context.WithTimeout(context.Background(), s.config.Timeout)
+	defer cancel()
+	if _, err := s.config.Node.Status(ctx); !unavailable(err) {
+		return err
+	}
+	return nil
+}
+
 // describeNode asks again from time to time, since a follower becomes a member without refusing anything.
 func (s *Scanner) describeNode(ctx context.Context) (*client.Status, error) {
 	if known := s.node.Load(); known != nil && time.Since(known.at) < describeEvery {

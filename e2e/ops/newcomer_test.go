@@ -1,0 +1,39 @@
+//go:build mail
+
+package ops
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// checkNewcomer gives the README's commands as they are written, in a folder that has the package in dist/.
+func checkNewcomer(t *testing.T, dist string) {
+	commands := regexp.MustCompile(`(?m)^    sudo apt install .*\n(    .*\n)+`).FindString(read(t, "../../README.md"))
+	if count := strings.Count(commands, "\n"); count == 0 || count > 5 {
+		t.Fatalf("the README takes %d commands:\n%s", count, commands)
+	}
+	const afterwards = `
+		until grep -s -A 9 '^X-Tallyfold: spam' /var/mail/root; do sleep 0.1; [ $SECONDS -lt 100 ]; done
+		sudo tallyfold setup --alone
+		sudo tallyfold connect rspamd
+		sudo tallyfold doctor
+		kill $(cat /run/tallyfold-milter.pid); sleep 1
+		sudo tallyfold doctor && exit 1
+		sudo tallyfold connect postfix --undo
+		sudo tallyfold doctor && exit 1
+		sudo tallyfold connect rspamd --undo
+		sudo postfix check`
+	script := strings.Replace(commands, "./dist", dist, 1) + strings.ReplaceAll(afterwards, "\t", "")
+	output := run(t, "", "unshare", "--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", "bash", "testdata/newcomer.sh", t.TempDir(), script)
+	for _, want := range []string{
+		`Postfix reaches the milter`, `Score: +4, as spam`, `X-Tallyfold: spam; score=4; evidence=local`, `Rspamd has scored a test message`,
+		`ok +postfix`, `ok +rspamd`, `FAIL +postfix .*passes unchecked`, `FAIL +rspamd .*does not use the milter`,
+	} {
+		if !regexp.MustCompile(want).MatchString(output) {
+			t.Errorf("want %q", want)
+		}
+	}
+	t.Log(output)
+}
