@@ -335,7 +335,8 @@ See [that decision](mending-the-handover.md).
 | `TestARebootedKeeperDoesNotVouchForItself` | Its four of seven are K210's, and are now stale. So that its tallies are still judged, a fifth member is heard for 2 s, by heartbeats alone |
 | `TestAReaderOfChangesLearnsThatALateVersionHasMovedTheBar` | It wanted `popular` to turn `reported`, which is K211. As `TestALateVersionThatTrustsLessChangesNoStatus` it wants the status, and the reader's copy, to stay true |
 | `rules.TestTheBarFollowsTheRosters` | The first version's entries keep its bar. The second's are judged as before |
-| `follower`'s tests of hosts, among 40 members | They have 72, since only there does a follower still choose hosts |
+| `follower`'s tests of hosts, among 40 members | The two about choosing hosts have 72, since only there does a follower still choose. The rest run at both sizes |
+| `window.TestAReportBeyondItsShareAwaitsThoseThatCameWithIt` (S210) | The ambush of that name wants the listing under streams, with full disks and a cut of ten epochs |
 
 ## For event time
 

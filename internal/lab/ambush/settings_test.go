@@ -75,11 +75,15 @@ func emptyTown(t *testing.T, peers int, epoch time.Duration, changes ...func(*ro
 
 // townRules is rulestest.New with any length of epoch.
 func townRules(peers int, epoch time.Duration, changes ...func(*roster.Sizes)) *rulestest.Network {
+	return rulesDistrusting(0, peers, epoch, changes...)
+}
+
+func rulesDistrusting(distrusts genesis.Trust, peers int, epoch time.Duration, changes ...func(*roster.Sizes)) *rulestest.Network {
 	sizes := roster.DefaultSizes(peers, 0, 0)
 	for _, change := range changes {
 		change(&sizes)
 	}
-	g := &genesis.Genesis{Start: rulestest.Start, Epoch: epoch, Policy: genesis.Policy{Schemes: []string{"stamp", "claim"}}}
+	g := &genesis.Genesis{Start: rulestest.Start, Epoch: epoch, Policy: genesis.Policy{Schemes: []string{"stamp", "claim"}, Distrusts: distrusts}}
 	founded := rulestest.Must(founding.NewWith(sigtest.Backend{}, rand.NewChaCha8([32]byte{}), g, sizes, peers, nil))
 	net := sig.NewNetworkWith(founded.Genesis.ID(), sigtest.Backend{})
 	return &rulestest.Network{Version: rules.New(founded.Genesis, net, founded.Roster), Founded: founded}

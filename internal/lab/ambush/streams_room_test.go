@@ -250,3 +250,17 @@ func TestLiarsCannotFillAMembersMemory(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// One relay's copies are far beyond its allowance. The others that a listing needs wait behind a cut for ten epochs.
+func TestAReportBeyondItsShareAwaitsThoseThatCameWithIt(t *testing.T) {
+	w := withLittleDisk(t)
+	w.fillDisks()
+	late, asker := w.honest[1:4], w.honest[7]
+	mail := w.mailThirtyfold(w.honest[0])
+	item := mail[len(mail)-1]
+	w.setApart(late...)
+	w.deliver(item, late...)
+	w.runEpochs(10)
+	w.setApart()
+	w.wantListed(item, asker, 4)
+}
