@@ -47,12 +47,13 @@ class Stage:
                 self.mail.record.isolated += [(n, began, time.time()) for n in nodes]
             self.net.heal(name)
 
-    def wipe(self, nodes: list[int]) -> None:
+    def wipe(self, nodes: list[int], away_s: float = 0) -> None:
         with self.fault("wipe", nodes):
             self.net.unplug(*nodes)
             for n in nodes:
                 shutil.rmtree(self.net.data(n))
                 self.mail.lose_disk(n)
+            time.sleep(away_s)
             self.net.run(*nodes)
 
     def version(self) -> int:
@@ -125,14 +126,24 @@ def disks(s: Stage) -> None:
         s.mail.recover()
 
 
-@scene
-def committee(s: Stage) -> None:
-    """A whole committee loses its disks. Only what relays that kept theirs have sent is owed."""
+def wipe_committee(s: Stage, away_s: float) -> None:
     c = s.mail.campaign([0])
     s.wait(2)
     committee = s.net.call(0, f"/v1/reports/{c.fingerprint}?epoch={c.copies[0].epoch}")[1]["committee"]
-    s.wipe(sorted(s.mail.record.node_of[peer] for peer in committee))
+    s.wipe(sorted(s.mail.record.node_of[peer] for peer in committee), away_s)
     s.mail.recover()
+
+
+@scene
+def committee(s: Stage) -> None:
+    """A whole committee loses its disks, and is back at once."""
+    wipe_committee(s, 0)
+
+
+@scene
+def slow_committee(s: Stage) -> None:
+    """A whole committee loses its disks, and is back after half a minute."""
+    wipe_committee(s, 30)
 
 
 @scene
