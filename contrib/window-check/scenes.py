@@ -239,7 +239,7 @@ def rolling_upgrade(s: Stage) -> None:
     """One node after another is upgraded, over several epochs, and after a roster change. All take mail meanwhile."""
     if s.mail.record.windowed:
         s.join()
-    with s.fault("upgrade in turn", s.net.nodes) as nodes:
+    with s.fault("upgrade in turn", s.net.up()) as nodes:
         for n in nodes:
             s.net.stop(n, how=signal.SIGTERM)
             upgrade(s, [n])
@@ -251,7 +251,7 @@ def rolling_upgrade(s: Stage) -> None:
 @scene
 def killed_upgrade(s: Stage) -> None:
     """Each node is alone for a while, so that it has the only copy of some mail. It then loses power again and again as it imports."""
-    with s.fault("part, and upgrade", s.net.nodes) as nodes:
+    with s.fault("part, and upgrade", s.net.up()) as nodes:
         cuts = [s.net.cut([n]) for n in nodes]
         time.sleep(6)
         for n in nodes:
