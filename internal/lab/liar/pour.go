@@ -17,15 +17,30 @@ import (
 // everywhere binds a report for all of its item's choices.
 const everywhere = plane.ToHome<<plane.Choices - plane.ToHome
 
-// stream gives a neighbour reports with some marks, each on the shelf of its date.
-func (l *Liar) stream(p *plot, to roster.ID, lane plane.Lane, marks plane.Marks, reports []evidence.Report) {
-	if _, up := l.links[to]; !up || !l.deceives(to) {
-		return
-	}
+// stream gives neighbours reports with some marks, each on the shelf of its date.
+func (l *Liar) stream(p *plot, lane plane.Lane, marks plane.Marks, reports []evidence.Report, to ...roster.ID) {
 	for _, shelf := range lo.PartitionBy(reports, p.Rules.EpochOf) {
-		rows := lo.Map(shelf, func(r evidence.Report, _ int) plane.Row { return plane.Row{Marks: marks, Report: r} })
-		l.tap(to).Forge(p.Rules.Period(p.Rules.EpochOf(shelf[0])), lane, rows...)
+		rows := rowsOf(shelf, marks)
+		for _, id := range to {
+			if _, up := l.links[id]; up && l.deceives(id) {
+				l.tap(id).Pour(p.Rules.Period(p.Rules.EpochOf(shelf[0])), lane, rows)
+			}
+		}
 	}
+}
+
+// streamToSeal is stream for reports that a seal is about to name. Mates may want those before their pages have credit.
+func (l *Liar) streamToSeal(p *plot, lane plane.Lane, reports []evidence.Report, mates []roster.ID) {
+	l.stream(p, lane, plane.Shared, reports, mates...)
+	for _, id := range mates {
+		if _, up := l.links[id]; up && l.deceives(id) && len(reports) > 0 {
+			l.tap(id).Serve(rowsOf(reports, plane.Shared)...)
+		}
+	}
+}
+
+func rowsOf(reports []evidence.Report, marks plane.Marks) []plane.Row {
+	return lo.Map(reports, func(r evidence.Report, _ int) plane.Row { return plane.Row{Marks: marks, Report: r} })
 }
 
 // report sends a liar's own reports by its own stream, which its honest mates carry on. Each liar keeps to one way of doing that.
@@ -40,9 +55,7 @@ func (l *Liar) report(p *plot, reports []evidence.Report, valid bool) {
 		if len(mates) > 0 && l.trick%2 == 0 { // No mate then knows what another has, and each link's credit goes further.
 			mates = []roster.ID{oneOf(l, mates...)}
 		}
-		for _, mate := range mates {
-			l.stream(p, mate, plane.FirstLane, marks, part)
-		}
+		l.stream(p, plane.FirstLane, marks, part, mates...)
 	}
 	l.pour(p, reports)
 	l.ask(p, reports, valid)
@@ -61,11 +74,9 @@ func (l *Liar) pour(p *plot, reports []evidence.Report) {
 		}
 		for _, some := range lo.PartitionBy(reports, next) {
 			if committee := next(some[0]); committee != here {
-				l.stream(p, layout.At(committee, p.Router.Place.Seat), plane.FirstLane, mark, some)
-				continue
-			}
-			for _, mate := range p.honest {
-				l.stream(p, mate, plane.KeptLane, plane.Shared, some)
+				l.stream(p, plane.FirstLane, mark, some, layout.At(committee, p.Router.Place.Seat))
+			} else {
+				l.stream(p, plane.KeptLane, plane.Shared, some, p.honest...)
 			}
 		}
 	}

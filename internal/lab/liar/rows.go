@@ -209,9 +209,7 @@ func (l *Liar) sayAsk(m *wire.Message) bool {
 // It has them sign for those, and keeps the receipts.
 func (l *Liar) preempt(p *plot) {
 	slices.SortStableFunc(p.snatched, byHolder)
-	for _, mate := range p.honest {
-		l.stream(p, mate, plane.SlowLane, plane.Shared, p.snatched)
-	}
+	l.streamToSeal(p, plane.SlowLane, p.snatched, p.honest)
 	for _, shelf := range lo.PartitionBy(p.snatched, p.Rules.EpochOf) {
 		l.forge(sealOf(p.Rules.Period(p.Rules.EpochOf(shelf[0])), shelf), p.honest...)
 	}

@@ -92,9 +92,7 @@ func (l *Liar) jam(p *plot) {
 	for due := l.due(p, cmp.Or(l.plan.latest[trace.Jam].Count, defaultJam)); p.jams.made < due; p.jams.made++ {
 		reports := l.jamming(p)
 		slices.SortStableFunc(reports, byHolder)
-		for _, mate := range victims {
-			l.stream(p, mate, plane.KeptLane, plane.Shared, reports)
-		}
+		l.streamToSeal(p, plane.KeptLane, reports, victims)
 		l.forge(sealOf(p.Period, reports), victims...)
 	}
 }

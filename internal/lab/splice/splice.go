@@ -43,18 +43,28 @@ type Splice struct {
 
 type forgedPage struct {
 	wire.Period
-	rows []plane.Row
+	rows   []plane.Row
+	poured bool
 }
 
 // Forge queues rows of one shelf. A row with only a name is never served, and never withdrawn.
 func (s *Splice) Forge(shelf wire.Period, lane plane.Lane, rows ...plane.Row) {
+	s.queue(lane, forgedPage{Period: shelf, rows: slices.Clone(rows)})
+	s.Serve(rows...)
+}
+
+// Pour is Forge for a flood, most of which never gets credit. It keeps the rows, which other links may share, and serves them only once they have left.
+func (s *Splice) Pour(shelf wire.Period, lane plane.Lane, rows []plane.Row) {
+	s.queue(lane, forgedPage{Period: shelf, rows: rows, poured: true})
+}
+
+func (s *Splice) queue(lane plane.Lane, all forgedPage) {
 	s.tampered = true
-	for some := range slices.Chunk(slices.Clone(rows), plane.PageRows) {
+	for some := range slices.Chunk(all.rows, plane.PageRows) {
 		if len(s.forged[lane]) < maxWaiting {
-			s.forged[lane] = append(s.forged[lane], forgedPage{shelf, some})
+			s.forged[lane] = append(s.forged[lane], forgedPage{all.Period, some, all.poured})
 		}
 	}
-	s.Serve(rows...)
 }
 
 // Serve has Wants for some rows answered behind the core's back.
@@ -167,6 +177,9 @@ func (s *Splice) Flush() []wire.Message {
 	for lane := range plane.Lanes {
 		for ; len(s.forged[lane]) > 0 && s.sent[lane] < s.credit[lane]; s.forged[lane] = s.forged[lane][1:] {
 			next := s.forged[lane][0]
+			if next.poured {
+				s.Serve(next.rows...)
+			}
 			out = append(out, wire.Message{Kind: plane.Page, Period: next.Period, Body: s.pack(plane.PageBody{Lane: lane, Rows: next.rows})})
 		}
 	}
