@@ -8,6 +8,7 @@ package prover
 // Items whose quietest holders stand out so have one share, whatever their number. It shrinks while they hold other items up.
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -19,35 +20,44 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
-// The share is between these parts of what the committee is planned to prove.
-const leastFloodShare, mostFloodShare = 1.0 / 16, 3.0
+const (
+	// The share is at least this part of what the committee is planned to prove.
+	leastFloodShare = 1.0 / 16
+	// A recount is loud once its holders are a quarter as loud as a listing's must be. It can have hundreds, each
+	// of which every juror verifies, and among so many an item of real mail has quiet ones.
+	recountMargin = 4
+)
+
+// mostFloodShare is smaller in a larger network. In a small one a few relays can have most
+// of the mail. In a large one a campaign seldom reaches them and nobody else.
+func mostFloodShare(peers int) float64 { return lo.Clamp(150/float64(peers), 0.5, 3) }
 
 type flood struct {
 	// presence has a level for each holder, which is in how many items with enough holders it has lately been.
 	presence *flow.Ration
 	need     int
 	// First listings and recounts have half of the share each, so that neither crowds the other out.
-	firsts, recounts rationed
+	firsts, recounts *queue
 
-	planned, share float64
-	setAt          time.Duration
+	planned, share, most float64
+	setAt                time.Duration
 	// harmsUntil is an epoch after another item was last slow to be listed.
 	harmsUntil time.Duration
 }
 
 func newFlood(seat role.Seat, planned float64) flood {
-	need := seat.Sizes().Need
+	need, most := seat.Sizes().Need, mostFloodShare(seat.Rules.Roster.Len())
 	return flood{
 		presence: flow.NewRation(planned, seat.Rules.Roster.Len(), need, seat.EpochLength()), need: need,
-		firsts: newRationed(mostFloodShare * planned / 2), recounts: newRationed(mostFloodShare * planned / 2),
-		planned: planned, share: mostFloodShare,
+		firsts: newQueue(), recounts: newQueue(),
+		planned: planned, share: most, most: most,
 	}
 }
 
-// standsOut says whether the quietest of some holders do, as many as a listing takes.
-func (f *flood) standsOut(now role.Moment, holders ...roster.ID) bool {
+// standsOut says whether the quietest of some holders do, as many as a listing takes, if they are taken to be some times as loud.
+func (f *flood) standsOut(now role.Moment, times float64, holders ...roster.ID) bool {
 	slices.SortFunc(holders, f.presence.Quieter)
-	return f.presence.StandsOut(now.Mono, f.presence.Price(now.Mono, holders[:min(f.need, len(holders))]))
+	return f.presence.StandsOut(now.Mono, math.Log(times)+f.presence.Price(now.Mono, holders[:min(f.need, len(holders))]))
 }
 
 // noteHarm is for a watch that has just been listed, or is being proved again.
@@ -66,10 +76,16 @@ func (f *flood) tick(now role.Moment) {
 	const growth = 1.2
 	harms := now.Mono < f.harmsUntil && (now.Pressed || now.Crowded)
 	f.share *= lo.Ternary(harms, 0.5, growth)
-	f.share, f.setAt = lo.Clamp(f.share, leastFloodShare, mostFloodShare), now.Mono
-	rate := f.share * f.planned / 2
-	f.firsts.proofs.Resize(now.Mono, rate, 1+rate)
-	f.recounts.proofs.Resize(now.Mono, rate, 1+rate)
+	f.share, f.setAt = lo.Clamp(f.share, leastFloodShare, f.most), now.Mono
+}
+
+// pay charges a loud queue for a proof of so many reports, whoever sent it: the keepers of a flood seldom pick the same items.
+// It can save up for a second.
+func (f *flood) pay(now time.Duration, q *queue, reports int) {
+	if q == f.firsts || q == f.recounts {
+		perSecond := f.share * f.planned / 2 * float64(f.need)
+		q.paidAt = max(q.paidAt, now-time.Second) + time.Duration(float64(reports)/perSecond*float64(time.Second))
+	}
 }
 
 // notePresence comes before a growth is watched. An item's first holders cause none, and may be the same ones every time.

@@ -57,7 +57,7 @@ type Prover struct {
 
 	ration *flow.Ration
 	// firsts has the first tries of what changes a status, late the proofs of closed epochs, and doubtful those of them that may have been listed.
-	firsts, repeats, late, doubtful *flow.Ranked[*turn]
+	firsts, repeats, late, doubtful *queue
 	// lateness bounds the last two, of which an outage can leave any number.
 	lateness flow.Bucket
 	flood    flood
@@ -81,8 +81,8 @@ type watch struct {
 
 	reviewAt time.Duration // by Progress, or 0 if no review is set
 	turn     *turn         // while it is in a queue
-	// parked says that it has lost its turn to quieter items, and has not grown since.
-	parked bool
+	// parked is the queue in which it has lost its turn to quieter items, unless it has grown since.
+	parked *queue
 	wait   *wait
 
 	sent  rules.Entry // what was last proved; of a first listing, with a count of 1
@@ -107,6 +107,7 @@ type review struct {
 // A turn is a watch's place in a queue. It is void once the watch has another.
 type turn struct {
 	*watch
+	queue  *queue
 	payers []roster.ID
 }
 
@@ -116,13 +117,14 @@ func New(seat role.Seat, shelves *shelf.Store, truths func([]evidence.Report) []
 	planned := 2 * float64(sizes.PlannedListings) / float64(v.Layout.Committees()) // a first proof and a recount
 	ration := flow.NewRation(planned, v.Roster.Len(), sizes.Need, seat.EpochLength())
 	ration.NextID = v.Roster.NextID
-	queue := func() *flow.Ranked[*turn] { return flow.NewRanked[*turn](params.WaitingBytes) }
-	return &Prover{
+	p := &Prover{
 		seat: seat, shelves: shelves, truths: truths, list: list,
-		watches: map[evidence.Item]*watch{}, sweep: sweep{due: true}, own: own{waiting: map[*watch]struct{}{}},
-		ration: ration, firsts: queue(), repeats: queue(), late: queue(), doubtful: queue(), lateness: flow.NewBucket(planned, 1+planned),
+		watches: map[evidence.Item]*watch{}, own: own{waiting: map[*watch]struct{}{}},
+		ration: ration, firsts: newQueue(), repeats: newQueue(), late: newQueue(), doubtful: newQueue(), lateness: flow.NewBucket(planned, 1+planned),
 		flood: newFlood(seat, planned), widths: make([]role.Width, sizes.Juries),
 	}
+	p.sweep.owedTo = map[*queue]bool{p.firsts: true}
+	return p
 }
 
 // TakeUpdate takes one of this version. An item that it lists is looked at once that has been synced, and not only
@@ -139,7 +141,8 @@ func (p *Prover) TakeUpdate(u rules.VerifiedUpdate) {
 		p.own.noteListed(w)
 		p.noteHarm(p.now.Mono, w)
 		w.firstSentAt = 0
-		if w.turn != nil { // It would use up its queue's share for nothing, and others wait behind it.
+		if w.turn != nil { // It would be proved for nothing, and others wait behind it.
+			p.flood.pay(p.now.Mono, w.turn.queue, min(e.Count, p.seat.Sizes().Sample))
 			w.turn = nil
 			p.reviewBy(p.now, w, p.now.Mono+params.Heartbeat)
 		}
@@ -158,9 +161,9 @@ func (p *Prover) TakeGrowth(now role.Moment, g role.Growth) {
 	w.recountAt = max(w.recountAt, min(w.settleBy, now.Mono+params.Turn(epoch)))
 	p.noteListing(w)
 	switch listed := p.list.Covered(g.Item, g.Epoch); {
-	case w.turn != nil || w.parked: // Its place is by the holders whom it had, who may all be flooders.
-		w.parked = false
-		p.reviewBy(now, w, now.Mono+lo.Ternary(p.flood.standsOut(now, g.Holder), params.Turn(epoch), params.Beat(1)))
+	case w.turn != nil || w.parked != nil: // Its place is by the holders whom it had, who may all be flooders.
+		w.parked = nil
+		p.reviewBy(now, w, now.Mono+lo.Ternary(p.flood.standsOut(now, 1, g.Holder), params.Turn(epoch), params.Beat(1)))
 	case w.tries > 0 && g.Epoch <= w.sent.CountedIn: // Its retry is set.
 	case listed == 0:
 		p.reviewBy(now, w, now.Mono+p.deference(g.Item))
@@ -255,9 +258,9 @@ func (p *Prover) Tick(now role.Moment, juries func(epoch uint64) []*rules.Jury) 
 // review queues an item if the index says that a proof of it is due. It returns how many rows it looked at.
 func (p *Prover) review(now role.Moment, w *watch) (rows int) {
 	w.reviewAt, w.offer.made = 0, rules.Proof{}
-	if w.parked {
+	if w.parked != nil {
 		p.forget(w)
-		p.sweep.due, p.SettledBefore = true, min(p.SettledBefore, w.unsettled)
+		p.sweep.owedTo[w.parked], p.SettledBefore = true, min(p.SettledBefore, w.unsettled)
 		return 0
 	}
 	p.noteListing(w)
@@ -267,7 +270,7 @@ func (p *Prover) review(now role.Moment, w *watch) (rows int) {
 	}
 	d := p.look(w)
 	if due, found := p.due(now, d); found {
-		p.enqueue(now, &turn{w, p.quietest(due)}, p.queueFor(now, w, due))
+		p.enqueue(now, &turn{w, p.queueFor(now, w, due), p.quietest(due)})
 	}
 	return len(d.places)
 }

@@ -21,15 +21,13 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// rationed is a queue with a rate of its own.
-type rationed struct {
-	queue  *flow.Ranked[*turn]
-	proofs flow.Bucket
+type queue struct {
+	*flow.Ranked[*turn]
+	// paidAt is when the proofs that have gone would have, at a flood's share. It stays 0 unless the queue is for loud items.
+	paidAt time.Duration
 }
 
-func newRationed(perSecond float64) rationed {
-	return rationed{flow.NewRanked[*turn](params.WaitingBytes), flow.NewBucket(perSecond, 1+perSecond)}
-}
+func newQueue() *queue { return &queue{Ranked: flow.NewRanked[*turn](params.WaitingBytes)} }
 
 // quietest returns those by whom a plan is priced. Loud liars who join an item must not hold it back.
 func (p *Prover) quietest(next plan) []roster.ID {
@@ -42,12 +40,12 @@ func payersOf(holders []holder) []roster.ID {
 	return lo.Map(holders, func(h holder, _ int) roster.ID { return h.payer })
 }
 
-func (p *Prover) queueFor(now role.Moment, w *watch, next plan) *flow.Ranked[*turn] {
+func (p *Prover) queueFor(now role.Moment, w *watch, next plan) *queue {
 	switch {
 	case next.doubtful:
 		return p.doubtful
 	case p.isFlood(now, next):
-		return lo.Ternary(next.urgent(), p.flood.firsts.queue, p.flood.recounts.queue)
+		return lo.Ternary(next.urgent(), p.flood.firsts, p.flood.recounts)
 	case next.late:
 		return p.late
 	case next.urgent() && w.tries == 0:
@@ -57,15 +55,16 @@ func (p *Prover) queueFor(now role.Moment, w *watch, next plan) *flow.Ranked[*tu
 }
 
 func (p *Prover) isFlood(now role.Moment, next plan) bool {
-	return p.flood.standsOut(now, lo.Map(next.all, func(h holder, _ int) roster.ID { return h.relay })...)
+	times := lo.Ternary(next.urgent(), 1.0, recountMargin)
+	return p.flood.standsOut(now, times, lo.Map(next.all, func(h holder, _ int) roster.ID { return h.relay })...)
 }
 
 // enqueue gives a watch a turn. The dearest lose theirs if the queue is full. They are kept for a moment, since more of their reports may be coming.
-func (p *Prover) enqueue(now role.Moment, t *turn, queue *flow.Ranked[*turn]) {
+func (p *Prover) enqueue(now role.Moment, t *turn) {
 	t.turn = t
-	for _, lost := range queue.Push(p.ration.Price(now.Mono, t.payers), 0, t, 128+4*len(t.payers)) {
+	for _, lost := range t.queue.Push(p.ration.Price(now.Mono, t.payers), 0, t, 128+4*len(t.payers)) {
 		if lost.turn == lost {
-			lost.turn, lost.parked = nil, true
+			lost.turn, lost.parked = nil, t.queue
 			p.reviewBy(now, lost.watch, now.Mono+params.Turn(p.seat.EpochLength()))
 		}
 	}
@@ -76,12 +75,12 @@ func (p *Prover) serve(now role.Moment, juries func(epoch uint64) []*rules.Jury)
 	var letters []letter
 	rows := now.Budget(params.TickReports)
 	price := func(t *turn) float64 { return p.ration.Price(now.Mono, t.payers) }
-	serve := func(queue *flow.Ranked[*turn], admits func(time.Duration, float64) bool) {
-		queue.Serve(params.TickLooks(p.seat.Sizes().Need), price, func(t *turn, price float64) bool {
+	serve := func(q *queue, admits func(time.Duration, float64) bool) {
+		q.Serve(params.TickLooks(p.seat.Sizes().Need), price, func(t *turn, price float64) bool {
 			if t.turn != t {
 				return true
 			}
-			if rows <= 0 || !admits(now.Mono, price) {
+			if rows <= 0 || q.paidAt > now.Mono || !admits(now.Mono, price) {
 				return false
 			}
 			t.turn = nil
@@ -89,35 +88,47 @@ func (p *Prover) serve(now role.Moment, juries func(epoch uint64) []*rules.Jury)
 			if next, found := p.due(now, d); found {
 				p.noteWait(now, d, next)
 				letters = append(letters, p.prove(now, d, next, juries))
+				p.flood.pay(now.Mono, q, len(next.named))
 			}
 			rows -= 1 + *d.read
 			return true
 		})
 	}
-	within := func(share *flow.Bucket) func(time.Duration, float64) bool {
-		return func(now time.Duration, price float64) bool { return p.ration.Admits(now, price) && share.Take(now) }
+	admitsLate := func(now time.Duration, price float64) bool {
+		return p.ration.Admits(now, price) && p.lateness.Take(now)
 	}
 	serve(p.firsts, p.ration.Tolerates) // A jury sees more items, and so knows better who is loud.
 	serve(p.repeats, p.ration.Admits)
-	serve(p.late, within(&p.lateness))
-	serve(p.flood.firsts.queue, within(&p.flood.firsts.proofs))
-	serve(p.flood.recounts.queue, within(&p.flood.recounts.proofs))
-	serve(p.doubtful, within(&p.lateness))
+	serve(p.late, admitsLate)
+	serve(p.flood.firsts, p.ration.Admits)
+	serve(p.flood.recounts, p.ration.Admits)
+	serve(p.doubtful, admitsLate)
 	return p.post(now, letters)
 }
 
 // A sweep looks at every item that the index has enough rows of, the newest first.
 type sweep struct {
-	// due says that some item may have no watch, and need one.
-	due    bool
+	// owedTo has the queues for which some item may have no watch, and need one.
+	owedTo map[*queue]bool
 	left   []shelf.Place
 	nextAt time.Duration
 }
 
+// isDue waits for room in such a queue. A flood keeps its own full, and would have the whole index read in every epoch.
+func (s *sweep) isDue() bool {
+	for q := range s.owedTo {
+		if q.State("").Bytes <= params.WaitingBytes/2 {
+			return true
+		}
+	}
+	return false
+}
+
 func (p *Prover) sweepOn(now role.Moment) {
 	s := &p.sweep
-	if len(s.left) == 0 && s.due && now.Mono >= s.nextAt {
-		*s = sweep{left: slices.Collect(p.shelves.Crowded(p.seat.Sizes().Need)), nextAt: now.Mono + p.seat.EpochLength()}
+	if len(s.left) == 0 && now.Mono >= s.nextAt && s.isDue() {
+		s.left, s.nextAt = slices.Collect(p.shelves.Crowded(p.seat.Sizes().Need)), now.Mono+p.seat.EpochLength()
+		clear(s.owedTo)
 	}
 	const reading = 16 // as many rows of the index take as long
 	for rows := now.Budget(params.TickReports); rows > 0 && len(s.left) > 0; rows -= reading {
@@ -147,7 +158,7 @@ func (p *Prover) recall(now role.Moment, r evidence.Report) (rows int) {
 // Settled returns the first epoch of which something may be left to prove.
 func (p *Prover) Settled(now role.Moment) uint64 {
 	first := rules.Before(now.Epoch, rules.Window)
-	if p.sweep.due || p.sweep.left != nil {
+	if len(p.sweep.owedTo) > 0 || p.sweep.left != nil {
 		first = min(first, p.SettledBefore)
 	}
 	for _, w := range p.watches {
@@ -160,7 +171,7 @@ func (p *Prover) Settled(now role.Moment) uint64 {
 func (p *Prover) Queues() []flow.Queue {
 	return []flow.Queue{
 		p.firsts.State("to_prove"), p.repeats.State("to_prove_again"), p.late.State("to_prove_late"),
-		p.flood.firsts.queue.State("to_prove_loud"), p.flood.recounts.queue.State("to_recount_loud"),
+		p.flood.firsts.State("to_prove_loud"), p.flood.recounts.State("to_recount_loud"),
 		p.doubtful.State("to_prove_in_doubt"),
 	}
 }
