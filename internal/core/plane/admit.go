@@ -10,6 +10,9 @@ import (
 func (p *Plane) takeRow(l *link, lane Lane, t *table, r Row) bool {
 	p.work -= params.NameWork
 	if known := t.find(r.Name); known != nil {
+		if r.HasBody() && known.marks.has(Slow) { // It has used the line, though another link was first.
+			p.charge(l, lane, r.Report.Holder, min(dutyPrice, p.carriedPrice()))
+		}
 		return p.takeKnown(l, lane, t, known, r.Marks)
 	}
 	if !r.HasBody() || l.suspicion.left > 0 {
@@ -80,8 +83,14 @@ func (p *Plane) takeNew(l *link, lane Lane, t *table, r Row) bool {
 	if left <= 0 && !fills {
 		marks |= Slow
 	}
-	if left <= 0 || marks.has(Late) && !fills {
-		l.owed[lane]++
+	switch {
+	case fills && left > 0:
+	case fills, left > 0 && marks.has(Late), left <= 0 && lane == FirstLane && !l.mate:
+		p.charge(l, lane, r.Report.Holder, dutyPrice)
+	case left <= 0 && marks.has(keeper):
+		p.charge(l, lane, r.Report.Holder, 1)
+	case left <= 0:
+		p.charge(l, lane, r.Report.Holder, p.carriedPrice())
 	}
 	return p.add(t, r.Name, r.Report, marks)
 }

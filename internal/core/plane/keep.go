@@ -1,12 +1,10 @@
 package plane
 
-// This file has the one way in which a report comes onto a shelf, and what makes it slow.
+// This file has the one way in which a report comes onto a shelf.
 
 import (
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/core/shelf"
-	"tallyfold.org/tallyfold/internal/network/roster"
-	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -65,30 +63,6 @@ func (p *Plane) mayBeTrue(r evidence.Report) bool {
 
 // recent says whether an epoch's reports are still in time.
 func (p *Plane) recent(epoch uint64) bool { return p.now.Open(epoch) }
-
-// use counts a new report against its holder's allowances.
-func (c *contents) use(holder roster.ID, r row) {
-	c.used[allowance{holder, nowhere}]++
-	for choice, committee := range r.places {
-		if r.marks.has(toChoice(choice)) {
-			c.used[allowance{holder, committee}]++
-		}
-	}
-}
-
-// allowed returns how many more such reports are within their holder's allowances. Those are by committee,
-// so that a carrier finds slow what the committee would, though liars aim all their reports at one.
-func (p *Plane) allowed(t *table, holder roster.ID, at places, marks Marks) int {
-	planned := int(allowanceFactor * p.seat.PlannedMail() * p.seat.EpochLength().Seconds())
-	left := max(leastAllowance, planned) - int(t.used[allowance{holder, nowhere}])
-	each := max(leastAllowance, planned*rules.Keepers/p.seat.Rules.Layout.Committees())
-	for choice, committee := range at {
-		if marks.has(toChoice(choice)) {
-			left = min(left, each-int(t.used[allowance{holder, committee}]))
-		}
-	}
-	return left
-}
 
 // lateness returns the mark of a row that comes to a shelf now.
 func (p *Plane) lateness(t *table) Marks {

@@ -71,10 +71,19 @@ const (
 	// leastAllowance covers chance, where a committee expects only a few of a holder's reports.
 	allowanceFactor = 4
 	leastAllowance  = 16
-	// slowRows is how many slow rows a second all committees together take. Each takes at least leastSlowRows,
-	// so that one relay can send all that a node accepts.
+	// floodRows bounds what the allowances of a lying third add to a shelf, and so to memory.
+	floodRows = 1 << 18
+	// slowRows is how many slow rows a second all committees together keep. Each keeps at least leastSlowRows.
 	slowRows      = 16000
-	leastSlowRows = params.MailPerSecond * 3 / 2
+	leastSlowRows = 200
+	// carriedRows is how many a peer carries, so that one relay can send all that a node accepts.
+	carriedRows = params.MailPerSecond * 3 / 2
+	// dutyPrice is what a row costs that an honest link may have to bring, ahead of quiet holders' rows.
+	dutyPrice = 1.0 / 4
+	// mostOwed is the debt at which one of the first two lanes waits.
+	mostOwed = 4 * PageRows
+	// floodMemory is for how long a holder is remembered to have drawn on the budget, and the budget to have been used up.
+	floodMemory = 10 * time.Second
 	// leastSlowSeals is the least that a sealer's ration of slow reports is, in a second.
 	leastSlowSeals = 64
 

@@ -28,7 +28,7 @@ type link struct {
 	seals    []*awaitedSeal
 
 	// The rest outlasts a session, so that a liar gains nothing by beginning another.
-	owed      [Lanes]int // credit that the flood budget has yet to give back
+	owed      [Lanes]float64 // what the flood budget has yet to pay for
 	suspicion suspicion
 	ration    flow.Bucket // of slow reports in its seals
 	greetAt   time.Duration

@@ -107,7 +107,7 @@ func (p *Plane) readEntry(t *table, at shelf.Offset, name Name, e shelf.Entry) {
 	}
 	before := t.find(name)
 	if before == nil {
-		t.use(e.Holder, r)
+		p.use(t, e.Holder, r)
 	}
 	if r.marks.has(Own) && (before == nil || !before.marks.has(Own)) {
 		t.held++

@@ -109,7 +109,7 @@ type term struct {
 	streams, active []*link
 	silent          []int // the committees in which this peer's path is silent
 	wanting         map[Name]wanting
-	slowBudget      flow.Bucket
+	floods          floods
 
 	levels map[roster.ID]level
 	// vouched is the first epoch that the Levels since the last cut vouch for.
@@ -154,7 +154,7 @@ func (p *Plane) Adopt(now role.Moment, seat role.Seat) {
 	p.abandonRelease()
 	p.term = term{
 		seat: seat, adoptedAt: now.Mono, committee: nowhere, vouched: Never, earlier: map[uint64]*rules.Version{},
-		wanting: map[Name]wanting{}, levels: map[roster.ID]level{},
+		wanting: map[Name]wanting{}, levels: map[roster.ID]level{}, floods: newFloods(),
 	}
 	p.beginEra()
 	p.takeSeat()

@@ -1,10 +1,8 @@
 package plane
 
-// This file shares out the disk, and the fixed budget that floods have.
+// This file shares out the disk.
 
 import (
-	"slices"
-
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -29,44 +27,18 @@ func (p *Plane) Full() bool { return p.takes(full) || int64(p.unsaved())*rowByte
 // hasRoom says whether the disk takes more reports that are within their allowances.
 func (p *Plane) hasRoom() bool { return !p.takes(spent) && !p.Disk.Behind() }
 
-// hasRoomFor says whether it takes more of a lane.
+// hasRoomFor says whether it takes more of a lane. One that is in debt waits, and so gives no credit.
 func (p *Plane) hasRoomFor(l *link, lane Lane) bool {
-	floods := lane == SlowLane || l.owed[lane] > PageRows
-	return p.hasRoom() && !(floods && p.takes(crowded))
+	if lane == SlowLane {
+		return p.hasRoom() && l.owed[lane] == 0 && !p.takes(crowded)
+	}
+	return p.hasRoom() && l.owed[lane] <= mostOwed && (l.owed[lane] <= PageRows || !p.takes(crowded))
 }
 
 // spareRows returns how many reports fill an eighth of the budget, and how many a second do so in a window.
 func (p *Plane) spareRows() (rows, perSecond float64) {
 	rows = float64(p.Budget / 8 / rowBytes)
 	return rows, rows / (float64(p.seat.Rules.Reach()+rules.Retain+1) * p.seat.EpochLength().Seconds())
-}
-
-// setFloodBudget slows floods with the tempo, and to what a tight disk can keep.
-func (p *Plane) setFloodBudget() {
-	rate := max(leastSlowRows, slowRows/float64(p.seat.Rules.Layout.Committees())) / max(1, p.now.Tempo)
-	if _, keeps := p.spareRows(); p.takes(tight) {
-		rate = min(rate, keeps)
-	}
-	p.slowBudget.Resize(p.now.Mono, rate, max(rate, repayStep))
-}
-
-const repayStep = 4
-
-// repay gives links back the credit that floods have taken, in equal shares of the budget.
-func (p *Plane) repay() {
-	for paid := true; paid; {
-		paid = false
-		for l := range p.inTurn {
-			lane := slices.IndexFunc(l.owed[:], func(owed int) bool { return owed > 0 })
-			if lane < 0 || p.slowBudget.Tokens(p.now.Mono) <= 0 {
-				continue
-			}
-			some := min(repayStep, l.owed[lane])
-			l.owed[lane] -= some
-			p.slowBudget.Spend(p.now.Mono, float64(some))
-			paid = true
-		}
-	}
 }
 
 // spendShare says whether the peer may sign for a further slow report of a holder. On a tight disk each holder has one share of an eighth of the budget.

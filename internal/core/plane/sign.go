@@ -90,6 +90,7 @@ func (p *Plane) mayPromote(l *link, t *table, r *row) bool {
 	if !l.ration.Take(p.now.Mono) {
 		return false
 	}
+	l.owed[KeptLane] = max(0, l.owed[KeptLane]-1) // The ration pays for it, and not the flood budget.
 	report, intact := p.report(t, r)
 	return intact && p.spendShare(report.Holder)
 }

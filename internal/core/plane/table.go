@@ -9,7 +9,6 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/shelf"
 	"tallyfold.org/tallyfold/internal/core/store"
-	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -37,6 +36,7 @@ type summary struct {
 type contents struct {
 	rowList
 	used     map[allowance]int32
+	busy     int     // holders who have sent an eighth of their part of floodRows
 	own      []int32 // the first rows of own reports that are sent
 	held     int     // own reports, sent or not
 	receipts map[Name]heldReceipt
@@ -54,12 +54,6 @@ type contents struct {
 type heldReceipt struct {
 	at   shelf.Offset
 	mark store.Mark
-}
-
-// allowance names what a holder has sent one committee, or all if that is nowhere.
-type allowance struct {
-	holder    roster.ID
-	committee int32
 }
 
 // The first byte of a note.

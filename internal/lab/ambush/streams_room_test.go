@@ -17,7 +17,6 @@ import (
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/core/plane"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -177,9 +176,6 @@ func TestARelayRefusesMailBeforeItsBacklogOutgrowsItsDisk(t *testing.T) {
 func TestLiarsCannotFillAMembersMemory(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a minute")
-	}
-	if knownbug.OpenInStreams(t, "M210", `reports take \d{4} MiB`) {
-		return
 	}
 	const first, committee, most = 5, 0, 300 << 20
 	n := townRules(1000, 5*time.Minute, withAnHour, func(s *roster.Sizes) { s.PlannedMail *= 8 })

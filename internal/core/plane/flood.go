@@ -1,0 +1,156 @@
+package plane
+
+// This file bounds what a flood costs: each holder has an allowance, and all that is beyond those has one budget.
+//
+// Liars have only their own names, and are too few to be most holders. So the limits rise once most holders reach them.
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/samber/lo"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+)
+
+type floods struct {
+	budget flow.Bucket
+	// owing says that some link is in debt, and until is a little after one last was.
+	owing bool
+	until time.Duration
+	// drawn has when each holder last drew on the budget.
+	drawn map[roster.ID]time.Duration
+	// loud has the holders who have no allowance while this flood lasts, each with the last epoch that gave cause.
+	loud map[roster.ID]uint64
+}
+
+func newFloods() floods {
+	return floods{drawn: map[roster.ID]time.Duration{}, loud: map[roster.ID]uint64{}}
+}
+
+// allowance names what a holder has sent one committee, or all if that is nowhere.
+type allowance struct {
+	holder    roster.ID
+	committee int32
+}
+
+// part is a holder's of floodRows.
+func (p *Plane) part() int {
+	return max(leastAllowance, floodRows/max(1, rules.MayLie(p.seat.Rules.Roster.Len())))
+}
+
+// allowances returns what a holder may have put on a shelf by now: in all, and for each committee. Those are by committee,
+// so that a carrier finds slow what the committee would, though liars aim all their reports at one.
+// They grow through the epoch, or every flood would come in one wave at its start.
+func (p *Plane) allowances(t *table) (all, each int) {
+	v, length := p.seat.Rules, p.seat.EpochLength()
+	elapsed := lo.Clamp(p.now.Wall.Sub(v.Genesis.StartOf(t.epoch))+length/4, length/4, length)
+	all = int(allowanceFactor * p.seat.PlannedMail() * elapsed.Seconds())
+	each = all * rules.Keepers / v.Layout.Committees()
+	if 2*t.busy <= v.Roster.Len() {
+		each = min(each, p.part())
+	}
+	return max(leastAllowance, all), max(leastAllowance, each)
+}
+
+// allowed returns how many more such reports are within their holder's allowances.
+func (p *Plane) allowed(t *table, holder roster.ID, at places, marks Marks) int {
+	if _, loud := p.floods.loud[holder]; loud && p.recent(t.epoch) {
+		return 0
+	}
+	all, each := p.allowances(t)
+	left := all - int(t.used[allowance{holder, nowhere}])
+	for choice, committee := range at {
+		if marks.has(toChoice(choice)) {
+			left = min(left, each-int(t.used[allowance{holder, committee}]))
+		}
+	}
+	return left
+}
+
+// use counts a new report against its holder's allowances.
+func (p *Plane) use(t *table, holder roster.ID, r row) {
+	t.used[allowance{holder, nowhere}]++
+	for choice, committee := range r.places {
+		if r.marks.has(toChoice(choice)) {
+			t.used[allowance{holder, committee}]++
+		}
+	}
+	if !r.marks.has(keeper | Slow) {
+		return
+	}
+	kept := int(t.used[allowance{holder, int32(p.committee)}])
+	if r.marks.has(keeper) && kept == p.part()/8 {
+		t.busy++
+	}
+	if r.marks.has(Slow) && p.now.Mono < p.floods.until && p.recent(t.epoch) {
+		p.weigh(t, holder, kept)
+	}
+}
+
+// weigh takes a holder's allowances away once it is half over them in a flood, and until it has kept within half of them for an epoch.
+// Otherwise those who only flood would have four times the room of all who only relay.
+func (p *Plane) weigh(t *table, holder roster.ID, kept int) {
+	all, each := p.allowances(t)
+	last, loud := p.floods.loud[holder]
+	if halves := lo.Ternary(loud, 1, 3); 2*kept > halves*each || 2*int(t.used[allowance{holder, nowhere}]) > halves*all {
+		p.floods.loud[holder] = max(last, t.epoch)
+	}
+}
+
+// slowShare is this committee's part of slowRows.
+func (p *Plane) slowShare() float64 { return slowRows / float64(p.seat.Rules.Layout.Committees()) }
+
+// keptRate is the budget of a flood, in rows a second that this peer keeps. In no network is that more than one relay could need.
+func (p *Plane) keptRate() float64 { return lo.Clamp(p.slowShare(), leastSlowRows, carriedRows) }
+
+// carriedPrice is what a row costs that this peer does not keep. A lone large relay's mates must carry all of its mail.
+func (p *Plane) carriedPrice() float64 { return p.keptRate() / carriedRows }
+
+// setFloodBudget slows floods with the machine, and to what a tight disk can keep.
+func (p *Plane) setFloodBudget() {
+	f, now := &p.floods, p.now
+	maps.DeleteFunc(f.drawn, func(_ roster.ID, at time.Duration) bool { return at+floodMemory < now.Mono })
+	maps.DeleteFunc(f.loud, func(_ roster.ID, epoch uint64) bool { return epoch+1 < now.Epoch || now.Mono >= f.until })
+	rate := p.keptRate() / max(1, now.Tempo, now.Slowdown)
+	if 2*len(f.drawn) > p.seat.Rules.Roster.Len() { // It is no flood, but much mail, or an outage's.
+		rate = max(carriedRows, p.slowShare()) / max(1, now.Tempo)
+	}
+	if _, keeps := p.spareRows(); p.takes(tight) {
+		rate = min(rate, keeps)
+	}
+	f.budget.Resize(now.Mono, rate, max(1, rate))
+}
+
+// charge has the budget pay for a row, or else the lane that brought it owe that.
+func (p *Plane) charge(l *link, lane Lane, holder roster.ID, price float64) {
+	f := &p.floods
+	f.drawn[holder] = p.now.Mono
+	if !f.owing && f.budget.Tokens(p.now.Mono) >= price {
+		f.budget.Spend(p.now.Mono, price)
+		return
+	}
+	l.owed[lane] += price
+	f.owing = true
+}
+
+// repay gives each link that is in debt an equal share of the budget. What one does not need is shared in the next tick.
+func (p *Plane) repay() {
+	f := &p.floods
+	inDebt := func(l *link) bool { return l.owed != [Lanes]float64{} }
+	share := max(0, f.budget.Tokens(p.now.Mono)) / float64(max(1, lo.CountBy(p.active, inDebt)))
+	for _, l := range p.active {
+		left := share
+		for lane, owed := range l.owed {
+			paid := min(left, owed)
+			l.owed[lane], left = owed-paid, left-paid
+		}
+		f.budget.Spend(p.now.Mono, share-left)
+	}
+	if f.owing = slices.ContainsFunc(p.active, inDebt); f.owing {
+		f.until = p.now.Mono + floodMemory
+	}
+}
