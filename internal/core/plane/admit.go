@@ -44,6 +44,9 @@ func (p *Plane) takeKnown(l *link, lane Lane, t *table, known *row, marks Marks)
 	if marks.has(Shared) && l.mate && (lane != SlowLane || known.marks.has(Slow)) {
 		known.told |= 1 << l.seat
 	}
+	if known.marks.covers(marks) { // So it is with nearly all that mates name.
+		return true
+	}
 	if marks.has(Own) && marks&ToKeepers&^known.marks != 0 { // Only its holder can send a report further.
 		if report, _ := p.report(t, known); p.seat.Rules.RelayOf(report.Holder) != l.id {
 			marks &^= Own

@@ -45,9 +45,13 @@ type Liar struct {
 	reckless bool
 	trick    trick
 
-	plan   plan
-	plots  []*plot
-	plotAt time.Duration
+	plan    plan
+	plots   []*plot
+	plotAt  time.Duration
+	present struct {
+		plot *plot
+		at   clock.Time
+	}
 
 	outbox
 	taps
@@ -219,6 +223,13 @@ type plot struct {
 
 // current returns the plot of the present epoch, or nil if the liar has no seat.
 func (l *Liar) current() *plot {
+	if l.present.plot == nil || l.present.at != l.now { // Each row that it serves asks.
+		l.present.plot, l.present.at = l.findCurrent(), l.now
+	}
+	return l.present.plot
+}
+
+func (l *Liar) findCurrent() *plot {
 	if l.now.Wall.Before(l.cfg.Genesis.Start) {
 		return nil
 	}
