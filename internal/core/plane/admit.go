@@ -10,8 +10,8 @@ import (
 func (p *Plane) takeRow(l *link, lane Lane, t *table, r Row) bool {
 	p.work -= params.NameWork
 	if known := t.find(r.Name); known != nil {
-		if r.HasBody() && known.marks.has(Slow) { // It has used the line, though another link was first.
-			p.charge(l, lane, r.Report.Holder, min(dutyPrice, p.carriedPrice()))
+		if r.HasBody() && p.allowed(t, r.Report.Holder, known.places, r.Marks) < 0 { // It has used the line, though another link was first.
+			p.charge(l, lane, r.Report.Holder, p.price(l, lane, 0))
 		}
 		return p.takeKnown(l, lane, t, known, r.Marks)
 	}
@@ -88,12 +88,10 @@ func (p *Plane) takeNew(l *link, lane Lane, t *table, r Row) bool {
 	}
 	switch {
 	case fills && left > 0:
-	case fills, left > 0 && marks.has(Late), left <= 0 && lane == FirstLane && !l.mate:
+	case fills, left > 0 && marks.has(Late):
 		p.charge(l, lane, r.Report.Holder, dutyPrice)
-	case left <= 0 && marks.has(keeper):
-		p.charge(l, lane, r.Report.Holder, 1)
 	case left <= 0:
-		p.charge(l, lane, r.Report.Holder, p.carriedPrice())
+		p.charge(l, lane, r.Report.Holder, p.price(l, lane, marks))
 	}
 	return p.add(t, r.Name, r.Report, marks)
 }

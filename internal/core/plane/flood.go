@@ -12,6 +12,7 @@ import (
 	"github.com/samber/lo"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 )
@@ -56,10 +57,10 @@ func (p *Plane) allowances(t *table) (all, each int) {
 	return max(leastAllowance, all), max(leastAllowance, each)
 }
 
-// allowed returns how many more such reports are within their holder's allowances.
+// allowed returns how many more such reports are within their holder's allowances. It is negative for one that is beyond them.
 func (p *Plane) allowed(t *table, holder roster.ID, at places, marks Marks) int {
 	if _, loud := p.floods.loud[holder]; loud && p.recent(t.epoch) {
-		return 0
+		return -1
 	}
 	all, each := p.allowances(t)
 	left := all - int(t.used[allowance{holder, nowhere}])
@@ -107,22 +108,38 @@ func (p *Plane) slowShare() float64 { return slowRows / float64(p.seat.Rules.Lay
 // keptRate is the budget of a flood, in rows a second that this peer keeps. In no network is that more than one relay could need.
 func (p *Plane) keptRate() float64 { return lo.Clamp(p.slowShare(), leastSlowRows, carriedRows) }
 
-// carriedPrice is what a row costs that this peer does not keep. A lone large relay's mates must carry all of its mail.
-func (p *Plane) carriedPrice() float64 { return p.keptRate() / carriedRows }
+// price is that of a row beyond its holder's allowance. If it adds nothing that this peer keeps, a lone large relay's mates must be able to pay for all of its mail.
+func (p *Plane) price(l *link, lane Lane, marks Marks) float64 {
+	price := lo.Ternary(marks.has(keeper), 1, p.keptRate()/carriedRows)
+	if lane == FirstLane && !l.mate { // Liars can give each carrier an allowance's worth.
+		return min(price, dutyPrice)
+	}
+	return price
+}
+
+// sealsPerSecond is a sealer's ration of slow reports, which is enough for the asks of one relay at its limit.
+func (p *Plane) sealsPerSecond() float64 {
+	return max(leastSlowSeals, 2*params.MailPerSecond/float64(p.seat.Rules.Layout.Committees()))
+}
 
 // setFloodBudget slows floods with the machine, and to what a tight disk can keep.
 func (p *Plane) setFloodBudget() {
 	f, now := &p.floods, p.now
 	maps.DeleteFunc(f.drawn, func(_ roster.ID, at time.Duration) bool { return at+floodMemory < now.Mono })
 	maps.DeleteFunc(f.loud, func(_ roster.ID, epoch uint64) bool { return epoch+1 < now.Epoch || now.Mono >= f.until })
-	rate := p.keptRate() / max(1, now.Tempo, now.Slowdown)
-	if 2*len(f.drawn) > p.seat.Rules.Roster.Len() { // It is no flood, but much mail, or an outage's.
+	rate, seals := p.keptRate()/max(1, now.Tempo, now.Slowdown), p.sealsPerSecond()
+	switch {
+	case 2*len(f.drawn) > p.seat.Rules.Roster.Len(): // It is no flood, but much mail, or an outage's.
 		rate = max(carriedRows, p.slowShare()) / max(1, now.Tempo)
+	case now.Mono < f.until && now.Pressed && !now.Crowded: // It fills the line or the disk, to which a slower tempo gives no relief.
+		rate /= max(1, now.Tempo)
+		seals = min(seals, rate/float64(p.seat.Seats()))
 	}
 	if _, keeps := p.spareRows(); p.takes(tight) {
 		rate = min(rate, keeps)
 	}
 	f.budget.Resize(now.Mono, rate, max(1, rate))
+	p.sealer.ration.Resize(now.Mono, seals, max(1, 2*seals*sealEvery.Seconds()))
 }
 
 // charge has the budget pay for a row, or else the lane that brought it owe that.

@@ -52,9 +52,9 @@ type ownSeal struct {
 	heard      map[roster.ID]bool
 }
 
-// newRation returns so many times a sealer's. That is enough for the asks of one relay at its limit.
+// newRation returns so many times a sealer's.
 func (p *Plane) newRation(times float64) flow.Bucket {
-	rate := times * max(leastSlowSeals, 2*params.MailPerSecond/float64(p.seat.Rules.Layout.Committees()))
+	rate := times * p.sealsPerSecond()
 	return flow.NewBucket(rate, 2*rate*sealEvery.Seconds())
 }
 
