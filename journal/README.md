@@ -26,6 +26,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [one-queue-for-confirmed-mail](one-queue-for-confirmed-mail.md) | a holder keeps mail until it is saved, and refuses what has no room |
 | [refusing-any-relay](refusing-any-relay.md) | how a full node refuses mail, in whatever order its relay sends it |
 | [late-proofs](late-proofs.md) | a committee proves what is unlisted, however late |
+| [junk](junk.md) | what a flood of claims costs under streams, and the rations that bound it |
 | [streams](streams.md) | the counting plane that is to replace the present one: one store, cursors on links, and what it costs so far |
 | [where-the-time-goes](where-the-time-goes.md) | the main job, phase by phase, beside the limits of the hardware |
 | [vouching](vouching.md) | when a tally of that plane may say that it lacks nothing |
