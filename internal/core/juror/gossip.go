@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
@@ -28,6 +30,8 @@ type teller struct {
 type news struct {
 	name gossip.ID
 	loud bool
+	// byPath says that it came from a member, so other jurors may not have it yet.
+	byPath bool
 }
 
 func newTeller(mates []roster.ID, random *rand.Rand) teller {
@@ -54,13 +58,13 @@ func (j *Juror) note(now role.Moment, from roster.ID, p point, isLoud bool, wait
 }
 
 func (t *teller) announce(c *openCase) {
-	t.untold[0] = append(t.untold[0], news{c.name(), c.class.mayBeJunk()})
+	t.untold[0] = append(t.untold[0], news{c.name(), c.class.mayBeJunk(), c.byPath && c.class == listing})
 }
 
-// tell ends a tick. A proposer tells the lead too, or it would have to propose whatever that lacks.
+// tell ends a tick. The lead is told at once by whoever may be the first to have a listing, and by a proposer, who would have to propose whatever that lacks.
 func (j *Juror) tell() {
-	if j.linked && j.rank != j.lead {
-		j.name(j.untold[0], j.jury.Jurors[j.lead])
+	if j.rank != j.lead {
+		j.name(lo.Filter(j.untold[0], func(n news, _ int) bool { return n.byPath || j.linked }), j.jury.Jurors[j.lead])
 	}
 	j.name(slices.Concat(j.untold[:]...), j.nextMates(params.TellMates)...)
 	copy(j.untold[1:], j.untold[:])
@@ -203,13 +207,10 @@ func (j *Juror) hedge(now role.Moment) {
 	}
 }
 
-// grace is how long an announced proof is left to come by the juror's own path. A listing waits for whatever the lead does.
+// grace is how long an announced proof is left to come by the juror's own path. A first proof gets none: that path's slot may be most of a second away.
 func (j *Juror) grace(now role.Moment, p point) time.Duration {
-	switch {
-	case j.demanded(now, p.key), j.rank == j.lead && !j.isRecount(p):
-		return 0
-	case j.isRecount(p): // It is lazy on its path.
+	if j.isRecount(p) && !j.demanded(now, p.key) { // It is lazy on its path.
 		return j.gathering(now, recount) / 2
 	}
-	return min(now.RoundTrip, params.Beat(1)) // By then it may be proposed.
+	return 0
 }

@@ -54,6 +54,7 @@ type exhibit struct {
 	intake          *intake
 	bytes           int
 	taken, summoned bool
+	byPath          bool
 	// doubtful says that it is late, and may repeat a listing that this juror has missed.
 	doubtful bool
 
@@ -111,7 +112,7 @@ func (j *Juror) TakeProof(now role.Moment, from roster.ID, m wire.Message, proof
 			suspect.Carried, suspect.Origin = true, m.Origin
 		}
 		x := &exhibit{
-			point: p, proof: proof, entry: entry, holders: holders, doubtful: j.doubts(proof),
+			point: p, proof: proof, entry: entry, holders: holders, doubtful: j.doubts(proof), byPath: m.Routed,
 			from: suspect, intake: j.intakeFor(holders), bytes: waitingBytes(len(m.Body)),
 		}
 		if !m.Routed && j.answersAppeal(x) {

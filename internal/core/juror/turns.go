@@ -88,9 +88,7 @@ func (j *Juror) due(now role.Moment, w *waiting) time.Duration {
 		at, step = w.since+now.Stretch(wait), 3*step
 	}
 	if j.rank != j.lead {
-		if at += now.Urgent().Stretch(params.Grace) + j.behind(j.rank, step); j.beatAt > w.since { // The lead is at work, and may have got the proof later.
-			at += wait/2 + trip(now)
-		}
+		at += now.Urgent().Stretch(params.Grace) + j.behind(j.rank, step)
 	}
 	return max(at, w.heldUntil)
 }
