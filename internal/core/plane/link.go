@@ -48,7 +48,7 @@ func (p *Plane) newLink(id roster.ID) *link {
 	// A member's mates all send in its slot. It passes that on a little later, and so a link has one frame in a beat.
 	l.phase = slotOf(l.seat)
 	if !l.mate && p.seated() {
-		l.phase = slotOf(p.seat.Router.Place.Seat) + 4*params.Tick
+		l.phase = slotOf(p.seat.Router.Place.Seat)
 	}
 	p.links[id] = l
 	return l
@@ -110,8 +110,11 @@ func (p *Plane) LinkDown(id roster.ID) {
 
 // turn says whether a link's slot has come.
 func (p *Plane) turn(l *link) bool {
-	last := l.slot
-	l.slot = (p.now.Wall.UnixNano() - int64(l.phase)) / int64(beat)
+	last, phase := l.slot, l.phase
+	if !l.mate { // A round trip has a wait for a tick at each end.
+		phase += min(p.now.RoundTrip+params.Tick/2, beat/2)
+	}
+	l.slot = (p.now.Wall.UnixNano() - int64(phase)) / int64(beat)
 	return l.slot != last
 }
 
