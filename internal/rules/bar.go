@@ -168,10 +168,11 @@ func (v *Version) Reported(e Entry) bool {
 
 // known returns this version's roster, after the earlier ones that it knows.
 func (v *Version) known() []*roster.Roster {
-	if v.Previous == nil {
-		return []*roster.Roster{v.Roster}
+	rosters := make([]*roster.Roster, 0, roster.Kept+1) // It stays on the caller's stack.
+	if v.Previous != nil {
+		rosters = append(append(rosters, v.Earlier...), v.Previous)
 	}
-	return slices.Concat(v.Earlier, []*roster.Roster{v.Previous, v.Roster})
+	return append(rosters, v.Roster)
 }
 
 // barRung returns the most reports, up to so many, that just prove one of this version's bars; or 0.

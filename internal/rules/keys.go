@@ -27,7 +27,10 @@ const forEver = math.MaxUint64
 // tenures are one peer's, oldest first.
 type tenures []tenure
 
-func (v *Version) keysOf(id roster.ID) (keys tenures) {
+func (v *Version) keysOf(id roster.ID) tenures { return v.keysInto(make(tenures, 0, 2), id) }
+
+// keysInto lets keysOf be inlined, so that judging a claim allocates nothing.
+func (v *Version) keysInto(keys tenures, id roster.ID) tenures {
 	for _, f := range v.Roster.Former {
 		if f.ID == id {
 			keys = append(keys, tenure{f.Key, cmp.Or(f.Until, v.Roster.FromEpoch)})

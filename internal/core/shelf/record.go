@@ -61,9 +61,22 @@ func appendEntry(b []byte, e Entry) ([]byte, bool) {
 		k = keptKind
 	}
 	b = binary.BigEndian.AppendUint16(beginRecord(b, k), e.Marks)
-	b = e.Pack(binary.AppendUvarint(b, e.Version))
-	back, ok := rawRecord{kind: k, body: b[headerBytes:]}.shelved()
-	return b, ok && back.Entry.Equal(e.Report)
+	b = binary.AppendUvarint(b, e.Version)
+	reportAt := len(b)
+	b = e.Pack(b)
+	back := wire.NewReader(b[reportAt:])
+	evidence.SkipReport(back)
+	return b, back.End() == nil && len(e.Item) <= 1+evidence.MaxFingerprintBytes // A longer one's length could be misread.
+}
+
+func (raw rawRecord) isEntry() bool { return raw.kind == carriedKind || raw.kind == keptKind }
+
+// entry takes an entry's record apart.
+func (raw rawRecord) entry() (marks uint16, version uint64, report []byte) {
+	r := wire.NewReader(raw.body)
+	var two [2]byte
+	r.Fill(two[:])
+	return binary.BigEndian.Uint16(two[:]), r.Uint64(), r.Rest()
 }
 
 // shelved decodes a record of a shelf.
@@ -73,15 +86,12 @@ func (raw rawRecord) shelved() (Record, bool) {
 		record.Note = raw.body
 		return record, true
 	}
-	r := wire.NewReader(raw.body)
-	var marks [2]byte
-	r.Fill(marks[:])
-	version := r.Uint64()
-	var one [1]evidence.Report
-	reports, _ := evidence.AppendUnpacked(one[:0], r.Rest())
-	if len(reports) != 1 || raw.kind != carriedKind && raw.kind != keptKind {
+	marks, version, packed := raw.entry()
+	r := wire.NewReader(packed)
+	report := evidence.ReadReport(r)
+	if r.End() != nil || !raw.isEntry() {
 		return Record{}, false
 	}
-	record.Entry = Entry{reports[0], version, binary.BigEndian.Uint16(marks[:]), raw.kind == keptKind}
+	record.Entry = Entry{report, version, marks, raw.kind == keptKind}
 	return record, true
 }

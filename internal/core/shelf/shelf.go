@@ -176,19 +176,38 @@ func (s *Store) shelve(epoch uint64, record []byte) (sh *shelf, at Offset, ok bo
 // Read returns the record at an offset that Append, Find or Scan gave. It is lent until the next Read.
 // Bytes at any other offset within a shelf are taken for damage.
 func (s *Store) Read(epoch uint64, at Offset) (Record, bool) {
+	raw, ok := s.readRaw(epoch, at)
+	if !ok {
+		return Record{}, false
+	}
+	r, ok := raw.shelved()
+	if !ok {
+		s.spoil(s.reading.file)
+	}
+	return r, ok
+}
+
+// ReadPacked is Read for an entry's report, which it leaves in its wire form.
+func (s *Store) ReadPacked(epoch uint64, at Offset) ([]byte, bool) {
+	raw, ok := s.readRaw(epoch, at)
+	if !ok || !raw.isEntry() {
+		return nil, false
+	}
+	_, _, report := raw.entry()
+	return report, true
+}
+
+func (s *Store) readRaw(epoch uint64, at Offset) (rawRecord, bool) {
 	sh := s.shelf(epoch)
 	if sh == nil || at < 0 || at >= sh.end {
-		return Record{}, false
+		return rawRecord{}, false
 	}
 	s.reading = cursor{store: s, file: &sh.file, buffer: s.reading.buffer[:0], ahead: entryBytes}
 	raw, ok := s.reading.recordAt(at)
-	if ok {
-		if r, ok := raw.shelved(); ok {
-			return r, true
-		}
+	if !ok {
+		s.spoil(&sh.file)
 	}
-	s.spoil(&sh.file)
-	return Record{}, false
+	return raw, ok
 }
 
 // Scan yields a shelf's records in order, from 0 or a Record's At or Next, and passes over any that are damaged.

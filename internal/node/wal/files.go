@@ -190,7 +190,13 @@ func (fs *files) closeReader(f *shelfFile) {
 
 // trim lets go of the bytes that are in the file, but for the last so many.
 func (f *shelfFile) trim(keep int64) {
-	if start := f.written - keep; start > f.start {
-		f.start, f.buffer = start, append([]byte(nil), f.buffer[start-f.start:]...)
+	start := f.written - keep
+	if start <= f.start {
+		return
 	}
+	kept, room := f.buffer[start-f.start:], f.buffer[:0]
+	if len(kept) == 0 || cap(room) > 4*recentBytes { // Only a file that is still growing needs its room again.
+		room = nil
+	}
+	f.start, f.buffer = start, append(room, kept...)
 }
