@@ -211,7 +211,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | U11 | [A forged header passed by `sendmail` or a second port](bugs/a-forged-header-passed-by-other-ports.md) |
 | N27, U29 | [Floods held items up in a large network](bugs/floods-held-items-up-in-a-large-network.md) |
 | K210 to K212 | [Four gaps around the handover](bugs/four-gaps-around-the-handover.md) |
-| J210, J220, M210 | [The plane of streams mends no wiped committee, and floods grow its heap](bugs/two-gaps-in-the-plane-of-streams.md) |
+| J210, J220, J221, M210 | [The plane of streams mends no wiped committee, and floods grow its heap](bugs/two-gaps-in-the-plane-of-streams.md) |
 | H210, W210, S201, Q210 | [Four gaps that the counting plane must close](bugs/four-gaps-in-the-counting-plane.md) |
 | Y120 | [A wiped newcomer hides the loss of a home and its twin](bugs/a-wiped-newcomer-hides-a-loss.md) |
 | Y110 | [A list that has just caught up lacks an entry](bugs/a-caught-up-list-lacks-a-recounted-entry.md) |

@@ -304,6 +304,8 @@ The other unit tests of `window`, `member`, `reporter`, `arrears`, `inquiry` and
 `TestEmptyDisksDoNotVouchForEachOther` no longer ends with a signed tally while the loss is in the window: [that cannot be right](vouching.md#a-committee-that-has-lost-most-of-its-disks-j210). Every peer must count the report and be ready, and all must sign once the loss has left the window. `TestKeepersThatWereDownDuringAWipeHideNoLoss` is the same scene with a report in between, and the old plane fails it.
 `route.TestADetourLeadsBackTheSameWayAndIsOnlyForProbes` now tries a proof as the kind that may take no detour, since an Ask may.
 
+`TestWhatTheSmallerSideSavesOutlastsALongCut`, `TestMailThatIsSavedOnTheSmallSideOfALongCutIsListed` and `TestReportsFromBothSidesOfACutAreListedAfterRestartsAndANewVersion` took receipts from the holders' own committee in a cut, which [no longer gives those](vouching.md#a-committee-that-has-lost-most-of-its-disks-j210). The smaller side now has a bare majority of the home, and holders from another committee. Their limits are the same.
+
 `sim.TestMailThatCameEarlyInALongCutCountsWithALaterCopy` wanted every peer to show a listing within 10 s of its last copy. That held by luck. With seeds 2 to 5 among 130, each plane failed two: the certificate took 0.5 to 1.9 s, and the heads and the lease the rest, by the witnesses' skewed clocks.
 It now wants the certificate at every peer within 3 s, which is new, and the listing shown within 13 s. Its sibling with no later copy keeps its limit.
 

@@ -39,12 +39,19 @@ The trouble is what the committee may have saved before the wipe. One that is cu
 | Visit every member, as after a version | Only on paper. It misses the same reports, since their holders are wiped too, and costs n² links |
 | Take no receipt during a cut, so that silence hides nothing | Built. It fails `TestWhatTheSmallerSideSavesOutlastsALongCut`, which wants such mail saved |
 | Let a founder start with nothing missed | Built. A founder that started late then vouched for what it had never seen (`TestAFounderVouchesForNothingThatItMissed`) |
-| **A peer states since when it has missed nothing, and 10 s of silence ends that** | Kept. All scenes of J210 pass, but for the end of one |
+| A peer states since when it has missed nothing, and 10 s of silence on its path ends that | Built, and sound, but it mends only a committee that is back within 10 s. A model that audited it pointed out that no real disk is replaced so fast |
+| **No report is saved until it is outside its signers' committee. A peer then misses nothing while it hears its mates** | Kept. All scenes of J210 pass, but for the end of one, and so does an absence of any length |
 
-So a committee that is wiped and restarted at once is mended in seconds, by its path or by one survivor. One that was gone for over 10 s is not, and tallies stay stale for the window. Listings do not wait for any of this.
-The price is J220: a cut, a receipt, a wipe and a return that all fit in those 10 s, after up to 4.5 s in which silence is not yet noticed. No shorter time would outlast a restart.
+A holder now asks the home or twin that it does not sit in. What that saves is also at the holder's mates, who are on the path of every other committee. It asks its own committee, or a spare, only once it has heard most neighbours since the report left.
+We first waited 5.4 s for that, until a cut would have been noticed. A report whose home was down then took 9 s to be saved. Looking at who has been heard takes under 2 s.
 
-A member that had lost an earlier version's reports used to sign no count until it had inherited. The asker already drops such a count unless it is whole, so that rule went.
+It has three prices.
+
+- A committee that is cut off by itself saves none of its members' mail until the heal. That mail is confirmed, and is listed as before. Three scenes used such receipts, and now have their holders outside the committee.
+- J220: a mate may be silent for 10 s unnoticed. Without that, two scenes fail in which two committees are wiped at once. No shorter time would outlast a restart.
+- J221: the witness is a whole path, each with all its mates. So two committees that are both lost mend neither, and an absent member anywhere holds a mending up. In a network of one committee, the survivors of a long absence cannot know what the rest saved.
+
+A member that has lost an earlier version's reports signs no count until it has inherited. That now holds only for items whose home or twin it was, or one wiped committee would silence its members for every item.
 
 **The end of `TestEmptyDisksDoNotVouchForEachOther`** wanted a signed tally after three of seven were down while the other four were wiped. With one report saved in between, every disk is the same, and the old plane then signs too low a count. We replaced that end.
 

@@ -4,7 +4,7 @@
 
 **Found by** a model that ported the old plane's tests, and had not written the new one. No fix was tried.
 
-**J210** is [mended](../vouching.md#a-committee-that-has-lost-most-of-its-disks-j210) where the committee is back within 10 s. That left J220. When most of a committee lose their disks, its items' tallies are stale for a window, though every report is back. The old plane signs again within two epochs, since the twin vouches for the home.
+**J210** is [mended](../vouching.md#a-committee-that-has-lost-most-of-its-disks-j210) for one committee at a time. That left J220 and J221. When most of a committee lose their disks, its items' tallies are stale for a window, though every report is back. The old plane signs again within two epochs, since the twin vouches for the home.
 By reading: a member's statement falls only to what half of its own committee state, and a tally needs half of each of the item's six choices. So a wiped committee also costs the tallies of items whose home and twin are intact.
 
 **M210** is [mended](../junk.md#memory-m210). Seven lying mates give one member of 1,000 true claims for eleven minutes. It stores 6.8 million, and its heap is then 1,112 MiB. The old plane's test allowed 1,280 MiB; this one allows 300.

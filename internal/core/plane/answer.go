@@ -38,9 +38,26 @@ func (p *Plane) takeQuestion(m wire.Message) (work params.Work, honest bool) {
 }
 
 // maySign says whether the member has every report of an epoch's tally that it has given a receipt for.
-func (p *Plane) maySign(epoch uint64) bool {
-	e, first := p.era(), p.seat.Rules.FirstCounted(epoch)
-	return max(e.Own, e.Doubt, p.away(*e), p.oldest) <= first
+func (p *Plane) maySign(q held) bool {
+	e, first := p.era(), p.seat.Rules.FirstCounted(q.came.Epoch)
+	return max(e.Own, e.Doubt, p.away(*e), p.oldest) <= first && (e.Past <= first || !p.releases() && !p.hasLost(q.Item, first))
+}
+
+// hasLost says whether the member was in an item's home or twin under an earlier version, and has lost what that kept from some epoch on.
+func (p *Plane) hasLost(item evidence.Item, first uint64) bool {
+	for version := p.version() - 1; p.statement.Lost > first && version > 0; version-- {
+		v := p.rulesOf(version)
+		if v == nil {
+			return true
+		}
+		if place, seated := v.Layout.Place(p.seat.Self); seated && placesUnder(v, item).of(place.Committee).has(ToKeepers) {
+			return true
+		}
+		if v.Roster.FromEpoch+pastMargin <= first {
+			break
+		}
+	}
+	return false
 }
 
 // answerHeld calls for the Levels that questions wait for, and answers those that have them, or have waited for long enough.
@@ -54,7 +71,7 @@ func (p *Plane) answerHeld() {
 	}
 	p.uncalled = false
 	level := func(q held) bool {
-		return p.vouchedSince(q.at) <= p.seat.Rules.FirstCounted(q.came.Epoch) && p.maySign(q.came.Epoch)
+		return p.vouchedSince(q.at) <= p.seat.Rules.FirstCounted(q.came.Epoch) && p.maySign(q)
 	}
 	// A question that has waited for long enough gets the reports at once, and a count if the Levels still come.
 	work := params.Work(0)
@@ -107,7 +124,7 @@ func (p *Plane) answer(q held, signs bool) (work params.Work) {
 		a.Testimony.Holders = append(a.Testimony.Holders, v.RelayOf(r.Holder))
 	}
 	a.Signature = v.Network.Sign(p.seat.Key, TestimonyDomain, a.Testified(q.came.Period))
-	if signs && p.maySign(q.came.Epoch) {
+	if signs && p.maySign(q) {
 		a.CountSignature = v.Network.Sign(p.seat.Key, rules.TallyDomain, rules.TallyBody(q.Nonce, q.came.Period, count, q.Item))
 	}
 	p.out.Send(q.came.Reply(wire.Answer, a.Pack()))

@@ -26,7 +26,7 @@ type ask struct {
 	name          Name
 	at            shelf.Offset
 	tries, choice int
-	due           time.Duration
+	began, due    time.Duration
 	urgent        bool
 }
 
@@ -71,7 +71,7 @@ func (p *Plane) beginAsking(t *table, r *row) *ask {
 	}
 	a := p.asking[r.name]
 	if a == nil {
-		a = &ask{table: t, name: r.name, at: r.at, due: p.now.Mono}
+		a = &ask{table: t, name: r.name, at: r.at, began: p.now.Mono, due: p.now.Mono}
 		p.asking[r.name] = a
 		p.timers.Set(a.due, a)
 	}
@@ -115,6 +115,11 @@ func (p *Plane) sendAsks() {
 			p.rest(a)
 			continue
 		}
+		if p.now.Mono < a.began+leaving && p.keepersFail(report.Item) {
+			a.due = a.began + leaving
+			p.timers.Set(a.due, a)
+			continue
+		}
 		p.open(a.table) // Its receipt will need it.
 		for _, way := range p.ways(a, report.Item) {
 			parcels = pack(parcels, way, a.urgent, report)
@@ -149,7 +154,8 @@ func (p *Plane) rest(a *ask) {
 // choose returns the committee of an Ask's next try, and notes that the last has failed.
 func (p *Plane) choose(a *ask, assigned rules.Assignment) int {
 	choices := min(Choices, assigned.Choices())
-	if p.now.Pressed { // What is late is then on its way, and further committees would only have more to keep.
+	left := p.hasLeft(a)
+	if !left || p.now.Pressed { // What is late is then on its way, and further committees would only have more to keep.
 		choices = min(choices, rules.Keepers)
 	}
 	if a.tries > 1 {
@@ -163,6 +169,9 @@ func (p *Plane) choose(a *ask, assigned rules.Assignment) int {
 		}
 	}
 	a.choice %= choices
+	if !left && assigned.Committee(a.choice) == p.committee {
+		a.choice = (a.choice + 1) % choices
+	}
 	return assigned.Committee(a.choice)
 }
 

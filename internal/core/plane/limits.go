@@ -106,7 +106,7 @@ const (
 	tickAsks  = 256
 	// askPaths is on how many paths it asks after the first try, and maxTries when it lets a report rest.
 	askPaths = 3
-	maxTries = 2 + Choices
+	maxTries = 3 + Choices
 	// urgentWait is for how long a client's report waits for its first try. That doubles with each.
 	urgentWait = 400 * time.Millisecond
 	// A committee that has twice given no receipt is tried last, for skipLife.
@@ -127,7 +127,9 @@ const (
 const (
 	// callEvery is how often a member that lacks something calls for Levels.
 	callEvery = 2 * beat
-	// briefAbsence is for how long a peer may be silent, and be taken to have saved nothing meanwhile if it comes back wiped.
+	// leaving is how long a report takes to leave its holder's committee, and the holder to hear its neighbours after that.
+	leaving = beat + params.Heartbeat*3/2
+	// briefAbsence is for how long a mate may be silent, and be taken to have had nothing saved meanwhile if it comes back wiped.
 	briefAbsence = 10 * time.Second
 	// A network of up to mostVisited members, with a window of leastVisitedReach epochs or more, inherits by visits.
 	// In any other, tallies ask the former committees until the window has passed.

@@ -269,7 +269,7 @@ func (p *Plane) tickSeated() {
 	if newBeat {
 		p.beatAt = p.now.Mono + beat
 		p.setFloodBudget()
-		p.watchStreams()
+		p.watchMates()
 		p.detour()
 		p.shareDetoured()
 		p.forgetWants()

@@ -38,7 +38,7 @@ type Era struct {
 	Doubt uint64
 	// Away is 0 once the peer has caught up. After a start it is the next epoch, and says as much as Doubt, but only for some epochs.
 	Away uint64
-	// From Missed on, no absence has kept from it a saved report of its committee's items, whoever signed for that.
+	// From Missed on, no absence of its own or of a mate has kept from it a saved report that it would keep or carry.
 	Missed uint64
 }
 
@@ -97,6 +97,8 @@ type committee struct {
 	eras []Era
 	// stayed is how many of them have caught up since their last start, reboot or cut.
 	stayed int
+	// lost is the first epoch that none of their losses has touched.
+	lost uint64
 }
 
 // committeeOf returns what a hearing has of one committee.
@@ -109,7 +111,7 @@ func (p *Plane) committeeOf(h hearing, v *rules.Version, index int) committee {
 				c.stayed++
 			}
 			e.Away = p.away(e)
-			c.eras = append(c.eras, e)
+			c.eras, c.lost = append(c.eras, e), max(c.lost, s.Lost)
 		}
 	}
 	return c

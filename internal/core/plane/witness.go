@@ -1,29 +1,47 @@
 package plane
 
-// This file mends a committee that has lost too many disks to vouch for itself. Every report is also sent to a second
-// committee, so a peer that was in touch all along has what the first one saved: see journal/vouching.md.
+// This file mends a committee that has lost too many disks to vouch for itself. Whatever it saved is also at a second
+// committee or at its holder's, so the peers of those that were in touch all along have that: see journal/vouching.md.
 
 import (
 	"time"
 
 	"github.com/samber/lo"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// watchStreams raises Missed while a peer on the path is absent, or a majority of the committee. Those may be cut off, and saving reports.
-func (p *Plane) watchStreams() {
-	e, mates, path := p.era(), 0, 0
+// hasLeft says whether a report may be saved by its holder's own committee, or by a spare. Most neighbours must have been
+// heard since it was sent on, and not only mates. Otherwise nobody would know of it if the signers lost their disks.
+func (p *Plane) hasLeft(a *ask) bool {
+	sentBy := a.began + beat
+	if !p.seated() || p.now.Mono < sentBy {
+		return !p.seated()
+	}
+	neighbours := p.seat.Router.Neighbours
+	heard := lo.Filter(neighbours, func(id roster.ID, _ int) bool { return p.Links.Heard(max(p.now.Mono, sentBy+params.Silence), id) })
+	return 2*len(heard) >= len(neighbours) && !lo.EveryBy(heard, p.seat.Router.IsMate)
+}
+
+// keepersFail says that a report can only wait for that, since its home and twin are the holder's own or give no receipts.
+func (p *Plane) keepersFail(item evidence.Item) bool {
+	failing := placesUnder(p.seat.Rules, item).where(func(committee int) bool { return committee == p.committee || p.failing(committee) })
+	return failing&ToKeepers == ToKeepers
+}
+
+// watchMates raises Missed while a mate is absent. That may be cut off, and have its reports saved.
+func (p *Plane) watchMates() {
+	e, absent := p.era(), false
 	for _, l := range p.streams {
-		if absent := p.now.Mono > max(l.heardAt, p.adoptedAt)+briefAbsence; absent && l.mate {
-			mates++
-		} else if absent {
-			path++
-		}
-		if p.heard(l.id) {
+		absent = absent || l.mate && p.now.Mono > max(l.heardAt, p.adoptedAt)+briefAbsence
+		if l.mate && p.heard(l.id) {
 			l.heardAt = p.now.Mono
 		}
 	}
 	missed := e.Missed
-	if path > 0 || mates >= p.seat.Rules.Layout.Majority(p.committee) {
+	if absent {
 		missed, p.missedAt = Never, p.now.Mono
 	} else if missed == Never && p.now.Connected && !p.now.ClockIsWrong {
 		missed = p.untouched()
@@ -51,11 +69,14 @@ func (p *Plane) pollStreams() {
 
 // takeWitness lowers the statement once the whole path is Level. The witness is all of that path, or any one mate if all are heard.
 func (p *Plane) takeWitness(e *Era, floor uint64) {
+	mates := p.matesSince(p.missedAt)
+	if mates.whole() { // They have come back with their disks.
+		e.Missed = min(e.Missed, max(floor, mates.lost))
+	}
 	path, whole := p.pathSince(p.missedAt)
 	if !whole {
 		return
 	}
-	mates := p.matesSince(p.missedAt)
 	witnessed := func(from func(Era) uint64) uint64 {
 		steady := func(e Era) uint64 { return max(floor, from(e), e.steady()) }
 		byMate, byPath := lo.Min(epochsOf(mates.eras, steady)), lo.Max(epochsOf(path, steady))
@@ -65,7 +86,7 @@ func (p *Plane) takeWitness(e *Era, floor uint64) {
 		e.Past = min(e.Past, witnessed(pastOf))
 	}
 	e.Own = min(e.Own, witnessed(ownOf))
-	// It has missed nothing, if those that it could not hear have lost nothing.
+	// What a mate has lost is back from its signers, if those have lost nothing.
 	e.Missed = min(e.Missed, max(floor, mates.vouches(ownOf), lo.Max(epochsOf(path, ownOf))))
 }
 

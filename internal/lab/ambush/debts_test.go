@@ -211,11 +211,11 @@ func TestALateCountIsNotPassedOffAsAPresentOne(t *testing.T) {
 	}
 }
 
-// Most of one committee is cut off, and saves a campaign whose holders then go. The other side's juries work all the while.
+// Most of one committee is cut off with four holders, and saves a campaign whose holders then go. The other side's juries work all the while.
 func TestWhatTheSmallerSideSavesOutlastsALongCut(t *testing.T) {
 	inWindows(t, func(t *testing.T, window func(*roster.Sizes)) {
 		w := newTown(t, 24, 5*time.Second, window, func(s *roster.Sizes) { s.CommitteeSize = 12 })
-		item, side := w.item(evidence.Stamp, 0), w.Layout.Members(0)[:8]
+		item, side := w.item(evidence.Stamp, 0), slices.Concat(w.Layout.Members(1)[:4], w.Layout.Members(0)[:7])
 		w.parted = func(a, b roster.ID) bool { return slices.Contains(side, a) != slices.Contains(side, b) }
 		w.relink()
 		w.save(item, side[:4]...)
@@ -223,7 +223,7 @@ func TestWhatTheSmallerSideSavesOutlastsALongCut(t *testing.T) {
 		w.run((list.LapsedEpochs + 10) * w.Genesis.Epoch)
 		w.parted = nil
 		w.relink()
-		w.await("the listing", 30*time.Second, func() bool { return w.flagged(item, w.Layout.Members(1)...) })
+		w.await("the listing", 30*time.Second, func() bool { return w.flagged(item, w.running()...) })
 	})
 }
 
@@ -273,7 +273,7 @@ func TestARenewalListsNothingThatHasBeenListedWithItsReport(t *testing.T) {
 // The smaller side's holders restart once they have their receipts. A new version begins in the cut, and then all restart.
 func TestReportsFromBothSidesOfACutAreListedAfterRestartsAndANewVersion(t *testing.T) {
 	w := newTown(t, 24, 5*time.Second, func(s *roster.Sizes) { s.CommitteeSize, s.Window.Seconds = 12, 3600 })
-	item, side, other := w.item(evidence.Stamp, 0), w.Layout.Members(0)[:7], w.Layout.Members(1)
+	item, side, other := w.item(evidence.Stamp, 0), slices.Concat(w.Layout.Members(1)[:3], w.Layout.Members(0)[:7]), w.Layout.Members(1)[3:]
 	w.parted = func(a, b roster.ID) bool { return slices.Contains(side, a) != slices.Contains(side, b) }
 	w.relink()
 	w.run(6 * time.Second)

@@ -254,14 +254,15 @@ func TestLateMailCountsInItsOwnEpochsWithoutAWindow(t *testing.T) {
 	}
 }
 
-// Most of one committee is cut off together, for longer than jurors remember what they have listed.
+// Most of one committee is cut off with four holders, for longer than jurors remember what they have listed.
 func TestMailThatIsSavedOnTheSmallSideOfALongCutIsListed(t *testing.T) {
 	w := newTown(t, 18, 6*time.Second, withAnHour, func(s *roster.Sizes) { s.CommitteeSize = 6 })
-	item, side := w.item(evidence.Stamp, 0), w.Layout.Members(0)[:5]
+	item, holders := w.item(evidence.Stamp, 0), w.Layout.Members(1)[:4]
+	side := slices.Concat(w.Layout.Members(0)[:4], holders)
 	w.setApart(side...)
 	w.run(2 * w.Genesis.Epoch)
-	w.save(item, side...)
+	w.save(item, holders...)
 	w.run(80 * w.Genesis.Epoch)
 	w.setApart()
-	w.wantListed(item, w.others(1, side)[0], len(side))
+	w.wantListed(item, w.others(1, side)[0], len(holders))
 }

@@ -3,6 +3,7 @@
 package ambush
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,9 +11,34 @@ import (
 
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// A home is cut off, saves the report of one of its members, and loses its disks. The rest have only seen it fall silent.
+// Some peers are cut off, and one of them takes mail. After a while they are down, and then come back with no disks.
+// The rest have only seen them fall silent. A tally must have the report if it was called saved.
+func wipeAfterACut(w *world, item evidence.Item, side []roster.ID, cut time.Duration) (saved bool) {
+	holder := side[len(side)-1]
+	w.runEpochs(2)
+	w.setApart(side...)
+	w.deliver(item, holder)
+	w.peers[holder].Hasten(item)
+	w.within(2*time.Second, func() bool { return w.saved(item, holder) })
+	w.run(cut)
+	saved = w.saved(item, holder)
+	w.kill(side...)
+	w.setApart()
+	w.wipe(side...)
+	w.wantWholeOrStale(6, item, lo.Ternary(saved, []roster.ID{holder}, nil), w.others(1, side)...)
+	return saved
+}
+
+func TestAHomeThatIsCutOffSavesNoneOfItsOwnMail(t *testing.T) {
+	w := newTown(t, 42, 10*time.Second, withAnHour, inSevens)
+	if item := w.claimAt(0); wipeAfterACut(w, item, w.Layout.Members(0), time.Minute) {
+		t.Error("it was saved")
+	}
+}
+
 func TestAHomeThatSavesInACutAndIsWipedHidesNoLoss(t *testing.T) {
 	for name, cut := range map[string]time.Duration{"for long": 15 * time.Second, "for seconds": 0} {
 		t.Run(name, func(t *testing.T) {
@@ -20,30 +46,43 @@ func TestAHomeThatSavesInACutAndIsWipedHidesNoLoss(t *testing.T) {
 				return
 			}
 			w := newTown(t, 42, 10*time.Second, withAnHour, inSevens)
-			item, home := w.claimAt(0), w.Layout.Members(0)
-			w.runEpochs(2)
-			w.setApart(home...)
-			w.save(item, home[0])
-			w.run(cut)
-			w.kill(home...)
-			w.setApart()
-			w.wipe(home...)
-			w.wantWholeOrStale(6, item, home[:1], w.others(1, home)...)
+			if item := w.claimAt(0); !wipeAfterACut(w, item, append(w.Layout.Members(0), w.Layout.At(1, 0)), cut) {
+				t.Fatal("setting up: nothing was saved")
+			}
 		})
 	}
 }
 
-// A twin is down while its home saves a report that nobody else carries, and loses its disks.
-func TestATwinThatWasDownIsNoWitness(t *testing.T) {
-	w := newTown(t, 14, 10*time.Second, withAnHour, inSevens)
-	item, home, twin := w.claimAt(0), w.Layout.Members(0), w.Layout.Members(1)
-	w.runEpochs(2)
-	w.kill(twin...)
-	w.save(item, home[0])
-	w.kill(home...)
-	w.wipe(home...)
-	w.restart(twin...)
-	w.wantWholeOrStale(10, item, home[:1], twin[0])
+// The holder is in the home, and the twin is down when it takes its mail.
+func TestACommitteeThatIsWipedAfterALongAbsenceSignsAgain(t *testing.T) {
+	for _, twinIsDown := range []bool{false, true} {
+		t.Run(fmt.Sprint("twin is down: ", twinIsDown), func(t *testing.T) {
+			k := newKeeping(t, 42)
+			home, twin := k.keepers(0), lo.Ternary(twinIsDown, k.keepers(1), nil)
+			k.kill(twin...)
+			k.save(k.kept, home[1])
+			k.kill(home...)
+			k.runEpochs(6)
+			k.wipe(home...)
+			k.wantNoneLow(2, 2)
+			k.restart(twin...)
+			k.wantNoneLow(3, 2)
+			k.wantAllToSign(k.kept, 2)
+		})
+	}
+}
+
+func TestTalliesReturnAfterTwoCommitteesAreWipedSlowly(t *testing.T) {
+	if knownbug.Open(t, "J221", `sign \[[1 ]*\], and not \[1 1 1.*by a majority: false`) {
+		return
+	}
+	k := newKeeping(t, 42)
+	lost := k.keepers(0, 2)
+	k.kill(lost...)
+	k.runEpochs(3)
+	k.wipe(lost...)
+	k.wantNoneLow(3, 1)
+	k.wantAllToSign(k.kept, 1)
 }
 
 // To every disk this is just the scene of TestEmptyDisksDoNotVouchForEachOther.
