@@ -30,6 +30,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [streams](streams.md) | the counting plane that is to replace the present one: one store, cursors on links, and what it costs so far |
 | [where-the-time-goes](where-the-time-goes.md) | the main job, phase by phase, beside the limits of the hardware |
 | [vouching](vouching.md) | when a tally of that plane may say that it lacks nothing |
+| [what-a-version-moves](what-a-version-moves.md) | why each version deals all seats anew, and how long shelves last |
 | [event-time](event-time.md) | in the streams build, a report is true for ever, and a prover needs no debts |
 | [spares-with-no-window](spares-with-no-window.md) | how late reports meet where the window is one epoch; why not by a whole keeper |
 | [the-lease](the-lease.md) | why a new listing waits, and for how long |

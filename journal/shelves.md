@@ -46,7 +46,7 @@ A row of 12 bytes has no room for an epoch and an offset, since there may be 60,
 
 **A whole node** with 10 million reports on 2,000 shelves answered in 0.8 to 1.4 s after a kill, alone and so stale. It reached 397 MiB at first, since the collector allowed as much garbage as for the old window. Without that allowance it reached 235 MiB, in one run. `BenchmarkRestartWithAFullWindow` in `e2e` measures that.
 
-**The largest network.** A member among 400,000 keeps about 9 million reports a day at the planned rate, and shelves last for a week. So its index alone would be seven times today's target of 112 MiB. `TestAFullNodeOfTheLargestNetworkMeetsItsMemoryTarget` sends the old plane's batches, and has yet to be ported. It needs a shorter horizon, or the index on disk.
+**The largest network.** A member among 400,000 keeps about 9 million reports a day at the planned rate, and shelves lasted for a week. So its index alone would have been seven times today's target of 112 MiB. [The horizon now follows a budget](what-a-version-moves.md#less-to-move).
 
 ## Faults found on the way
 

@@ -73,9 +73,8 @@ We guessed that the plane would take 4,000 lines. With its store, its prover and
 ## Not yet decided, or not done
 
 - **What the twin is sent.** It gets every report on every path. The other design has not been built.
-- **How a version moves less.** Each still deals every report out anew. Old generations are released, but only where all committees were inherited, or the disk is half full.
-- **The horizon** is the window and 2,016 epochs at any size. Among 400,000 that is about 870 MB of index, so it must follow a budget.
+- [Each version still deals every report out anew](what-a-version-moves.md). Old generations are released, but only where all committees were inherited, or the disk is half full.
 - Forgeries that have been found stay on their shelves, and are handed over.
 - A slow report can be called saved before any mate has it, since a mate without credit is not waited for.
 - A count waits for Levels, and those wait for a hand-over. Liars who give each path other junk can hold Levels up too. Tallies are then stale.
-- A holder whose every path has a liar has no detour through a neighbour, as it had in the old plane.
+- A holder whose every path has a liar takes a detour only while it has no receipt. Liars who also hold its home can give it one.

@@ -1,0 +1,51 @@
+# What a version moves, and how long shelves last
+
+## The problem
+
+Each roster version deals the members out anew, so nearly every report gets other keepers. By the design's arithmetic that is 70 GB for each peer among 1,000, at 14 reports a second with a week of shelves.
+The same week of shelves needed 870 MB of index among 400,000, where a whole node may take 112 MiB.
+
+## Seats that last
+
+A version that only adds or drops members could leave the rest in their seats, until the daily reseed. But then a liar can leave and join again until it likes its seat.
+[A small model](trials/stable-seats/seats.py) has 1,000 members in 62 committees, a third lying, and 18 versions. In each, the liars who are of least use join again. A newcomer takes a drawn member's seat, and may have some of its mates swapped with drawn members. These are means of 200 runs, and this attack is not the best one.
+
+| layout | 10 rejoin: members moved by a version | committees that liars then hold | 100 rejoin: moved | held |
+|---|--:|--:|--:|--:|
+| **Deal anew** | 98% | 5.0% | 98% | 5.2% |
+| Keep seats | 2% | 24% | 18% | 25% |
+| Keep seats, and swap 4 mates | 9% | 11% | 63% | 7.5% |
+| Keep seats, and swap 8 mates | 16% | 8.2% | 82% | 5.5% |
+
+**We deal anew.** Liars hold both of an item's keepers with the square of that share, so even the best row at 10 rejoins nearly triples it, and all the sizes of committees rest on it. The rows that are as safe move nearly as much.
+Seats would also have to be stored in the roster, or worked out from the whole chain, and items could no longer be dealt by a plain remainder when the number of committees changes.
+
+## Less to move
+
+So what bounds a hand-over is what a peer keeps.
+
+- The window is planned for 10 million reports a member at most. With the default mail it is 1.3 million, or about 200 MB.
+- Shelves before the window now last only until 4 million newer reports have left it, or half a million among over 10,000 members. At the brief's rate that is 31 epochs among 1,000 and 16 among 400,000, where it was 2,016.
+- Newer shelves go first, and earlier generations are released.
+
+The price is that mail which is later than that is no longer counted. With a window of a week, it must be over a week late. With none, a relay of the largest network must be cut off for about 100 minutes.
+A horizon worked out from the roster's planned mail would be the same at all peers, but bounds nothing where the plan is wrong. Taking only the index out of memory would keep the reports, but prove nothing with them, and still move them.
+
+A shelf with own reports that have no receipt used to stay. One crash with such a report, and a long absence, would then have kept every later shelf too. It now goes once those reports have had all their tries.
+
+`join_gap` is still 0 by default, so versions can be 20 minutes apart. A hand-over of a full window has not been timed.
+
+## A full node among 400,000
+
+`TestAFullNodeOfTheLargestNetworkMeetsItsMemoryTarget` now has a whole horizon on its disk, and is sent pages. Its limit is 112 MiB.
+
+| | peak (MiB) |
+|---|--:|
+| a million reports before the window, and 512,000 old rows in memory | 198 |
+| half a million, and 64,000; rows found without a map, and a sum for every 16 | 104, 105 |
+
+Those changes were not measured apart. The old plane peaked at 87 to 100. Of the 52 MB that the profile shows, recent rows take 11 and holders' allowances 6. The test sends no rows that are only carried, which a real member also has.
+
+## A week among 1,500
+
+`TestASlowCampaignIsListedOverAWeekOfVersions` skips the clock over each night, so a week costs a minute of virtual time. Each day brings a version, and the campaign's earlier holders are gone for good. WEEK
