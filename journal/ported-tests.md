@@ -307,7 +307,7 @@ The other unit tests of `window`, `member`, `reporter`, `arrears`, `inquiry` and
 `TestWhatTheSmallerSideSavesOutlastsALongCut`, `TestMailThatIsSavedOnTheSmallSideOfALongCutIsListed` and `TestReportsFromBothSidesOfACutAreListedAfterRestartsAndANewVersion` took receipts from the holders' own committee in a cut, which [no longer gives those](vouching.md#a-committee-that-has-lost-most-of-its-disks-j210). The smaller side now has a bare majority of the home, and holders from another committee. Their limits are the same.
 
 `sim.TestMailThatCameEarlyInALongCutCountsWithALaterCopy` wanted every peer to show a listing within 10 s of its last copy. That held by luck. With seeds 2 to 5 among 130, each plane failed two: the certificate took 0.5 to 1.9 s, and the heads and the lease the rest, by the witnesses' skewed clocks.
-It now wants the certificate at every peer within 3 s, which is new, and the listing shown within 13 s. Its sibling with no later copy keeps its limit.
+It now wants the certificate at every peer within 3 s, which is new, and the listing shown within 12 s, which is weaker. Its sibling with no later copy keeps its limit.
 
 ## When a version came to begin by a handover
 

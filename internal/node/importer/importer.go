@@ -139,7 +139,7 @@ func (j *job) importRecord(at place) error {
 		return j.refusal()
 	}
 	for _, r := range reportsIn(m) {
-		if !j.shelveReport(r.Original(), holds(m) == ownMail) {
+		if r = r.Original(); !j.shelveReport(r, holds(m) == ownMail || j.isUnderFormerKey(r)) {
 			return j.refusal()
 		}
 	}
@@ -185,6 +185,14 @@ func (j *job) shelveReport(r evidence.Report, own bool) (ok bool) {
 	j.reports++
 	_, _, ok = j.shelves.Append(epoch, shelf.Entry{Report: r, Marks: uint16(marks), Kept: true})
 	return ok
+}
+
+// isUnderFormerKey says whether a report is a claim of this peer's that it must sign anew. Those releases kept old claims
+// only for the committee. The others stay so, or a whole window of them would ask for receipts again.
+func (j *job) isUnderFormerKey(r evidence.Report) bool {
+	key, _ := j.Rosters.Latest().Key(r.Holder)
+	ours := slices.ContainsFunc(j.Keys, func(own *sig.PrivateKey) bool { return own.Public() == key })
+	return ours && r.Item.Scheme() == evidence.Claim && !j.Network.VerifyAll([]sig.Claim{r.SignedBy(key)})
 }
 
 // drawAgain returns a claim as it is if the key that signed it is gone.

@@ -128,6 +128,19 @@ func TestOnlyItsHolderKeepsADrawnClaim(t *testing.T) {
 	}
 }
 
+func TestAClaimUnderAFormerKeyBecomesItsHoldersOwnAgain(t *testing.T) {
+	n := rulestest.New(7)
+	claim := func(holder roster.ID, key *sig.PrivateKey) []byte {
+		item := rulestest.ItemOf(evidence.Claim, 1)
+		return evidence.Report{Item: item, Holder: holder, Evidence: evidence.NewClaim(n.Network, key, item.Fingerprint(), holder, n.Genesis.StartOf(3))}.Pack(nil)
+	}
+	former := sig.FromSeed([32]byte{1})
+	s, _ := start(t, logOf(record(window, 0, 99, numbers(keptForm), claim(0, former), claim(0, n.Key(0)), claim(1, former))), n)
+	if got := entries(s); len(got) != 3 || got[0].Marks != own || got[1].Marks != others || got[2].Marks != others {
+		t.Errorf("it has %+v", got)
+	}
+}
+
 func TestWhatAPeerVouchesFor(t *testing.T) {
 	const never = plane.Never
 	noted := func(form uint64, pairs ...uint64) wire.Message {
