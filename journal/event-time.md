@@ -16,7 +16,7 @@ With claims and a window, `siege` among 1,000 listed nothing in time. Liars' sha
 | May a claim lack its draw? | Not if the roster of its date draws | That lost a saved report, and gave a low tally that was not stale: the version had reached its holder late. It now has the grace of a lost key, and the highest ticket |
 | How long can a window be? | A new roster field; or the chosen length, always | The chosen one. Stored rosters name windows that the old formula shortened, so that list is no longer checked |
 
-Nobody has yet run a week's window among 1,500 members. A slow campaign of drawn claims is listed across three versions among 34.
+A week's window among 1,500 members [has been run](what-a-version-moves.md#a-week-among-1500). A slow campaign of drawn claims is listed across three versions among 34.
 
 ## Debts, or a sweep
 

@@ -48,4 +48,4 @@ Those changes were not measured apart. The old plane peaked at 87 to 100. Of the
 
 ## A week among 1,500
 
-`TestASlowCampaignIsListedOverAWeekOfVersions` skips the clock over each night, so a week costs a minute of virtual time. Each day brings a version, and the campaign's earlier holders are gone for good. WEEK
+`TestASlowCampaignIsListedOverAWeekOfVersions` skips the clock over each night, so a week costs a minute of virtual time. Each day brings a version, and the campaign's earlier holders are gone for good. With `-members 1500`, five copies on five days were listed 18 s after the last, and their tally was whole and current. That one run had no liars and no other mail, and took 12 minutes and 6 GB. CI runs it among 48.

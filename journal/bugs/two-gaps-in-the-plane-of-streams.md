@@ -10,8 +10,6 @@ By reading: a member's statement falls only to what half of its own committee st
 **M210** is [mended](../junk.md#memory-m210). Seven lying mates give one member of 1,000 true claims for eleven minutes. It stores 6.8 million, and its heap is then 1,112 MiB. The old plane's test allowed 1,280 MiB; this one allows 300.
 The rows of the three open shelves are in memory, and the liars' allowances grew with the plan.
 
-**Not shown:** a week's window among 1,500 whole peers. A scene with two versions and three minutes of virtual time had not ended after 15 minutes of a core, and was not kept.
-
 ## Simulations that fail under the tag
 
 Of the 114 tests of `internal/lab/sim` at `d89f7dc3`, 97 pass under `-tags streams`, 12 fail, and 5 have no verdict. None of the 12 is marked for this.
