@@ -163,7 +163,11 @@ func keyOf(scope Scope, kind string, value []byte) []byte {
 }
 
 func keyUnder(version string, scope Scope, kind string, value []byte) []byte {
-	sum := sha256.Sum256(append([]byte(version+"\x00"+string(scope)+"\x00"+kind+"\x00"), value...))
+	text := make([]byte, 0, 128) // A message has some 200 keys, and most fit this, which stays on the stack.
+	for _, name := range []string{version, string(scope), kind} {
+		text = append(append(text, name...), 0)
+	}
+	sum := sha256.Sum256(append(text, value...))
 	return slices.Concat(sum[:Size-markBytes], markOf(version))
 }
 
