@@ -10,8 +10,10 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/samber/lo"
+	"golang.org/x/sync/errgroup"
 
 	"tallyfold.org/tallyfold/client"
 )
@@ -22,8 +24,8 @@ const (
 	inbox   = "INBOX"
 	// idRunes of a Message-ID are compared. The node keeps twice as many.
 	idRunes = 100
-	// atOnce messages are named on one command line.
-	atOnce = 500
+	// So many messages are named on one command line, and so many users' mail is moved side by side.
+	messagesAtOnce, usersAtOnce = 500, 8
 )
 
 // Move is that of one message.
@@ -38,7 +40,7 @@ type Sweeper struct {
 	Dovecot Dovecot
 	Junk    string
 	DryRun  bool
-	// Tell is given each move once it is made, or would be.
+	// Tell is given each move once it is made, or would be, one at a time.
 	Tell func(Move)
 }
 
@@ -86,19 +88,27 @@ func (s Sweeper) moveAll(ctx context.Context, known deliveries, now string, quer
 	found, err := s.Dovecot.search(ctx, query...)
 	found = lo.Filter(found, func(m stored, _ int) bool { return known.of(m).Now == now })
 	found = lo.UniqBy(found, func(m stored) [2]string { return [2]string{m.User, m.UID} }) // Two patterns may name one user.
+	var movers errgroup.Group
+	var telling sync.Mutex
+	movers.SetLimit(usersAtOnce)
 	for _, ofOne := range lo.PartitionBy(found, func(m stored) string { return m.User }) {
-		for some := range slices.Chunk(ofOne, atOnce) {
-			if !s.DryRun {
-				if failed := move(ctx, some[0].User, some, query); failed != nil {
-					err = errors.Join(err, failed)
-					break
+		movers.Go(func() error {
+			for some := range slices.Chunk(ofOne, messagesAtOnce) {
+				var failed error
+				if !s.DryRun {
+					failed = move(ctx, some[0].User, some, query)
 				}
+				telling.Lock()
+				err = errors.Join(err, failed)
+				for _, m := range lo.Ternary(failed == nil, some, nil) {
+					s.Tell(Move{m.User, to, known.of(m).Delivery})
+				}
+				telling.Unlock()
 			}
-			for _, m := range some {
-				s.Tell(Move{m.User, to, known.of(m).Delivery})
-			}
-		}
+			return nil
+		})
 	}
+	_ = movers.Wait() // Every failure is in err.
 	return err
 }
 
