@@ -5,7 +5,7 @@ import "context"
 // A [Judgement] has one of these statuses if relays have called the message spam, or mail like it.
 const (
 	Spam    = "spam"    // Enough relays have reported this very message. Only this justifies refusing it, and only with a Count, which a lapsed listing lacks.
-	Suspect = "suspect" // A hint: they have reported one of its traits, or this very message though it is never marked.
+	Suspect = "suspect" // A hint: they have reported one of its traits, or this very message though it is a bounce, or an unsigned copy of it.
 )
 
 // Taken is the status of a [SpamReceipt] whose keys are on the node's disk.

@@ -127,6 +127,8 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [saved-files](saved-files.md) | reading files and mailboxes as people save them, and which libraries do it |
 | [one-key-that-marks](one-key-that-marks.md), [scopes](scopes.md) | one key of all the words, and traits that only hint; clones against many domains |
 | [spam-reports](spam-reports.md) | a second count, under keys of its own; how far links can be trusted |
+| [reports-stop-spam](reports-stop-spam.md) | marking signed and personal spam without framing its original; the network and the mailer; false hints |
+| [sweep](sweep.md) | moving delivered copies through Dovecot, with no state of its own |
 | [sparing](sparing.md), [reading-mime](reading-mime.md) | mail that no count may mark; what a library decodes, and what stays ours |
 | [known-senders](known-senders.md) | whom a relay never marks, and why senders' signatures are not evidence |
 | [remembering](remembering.md) | a week of listings, in a fixed room on the disk |

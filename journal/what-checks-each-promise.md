@@ -99,7 +99,9 @@ No history records mail. These are tests in [`e2e/mail`](../e2e/mail), against D
 | A lapsed listing is remembered, across a crash, and refuses no mail; the memory stays within its budget | `milter_test.go`; `internal/node/remember` |
 | No count marks signed mail, no clone gets a familiar sender's a hint, and many new domains hide no campaign from the hints. A stranger's newsletter [can get one](../docs/keys.md#scopes), with a score of 1 | `corpus_test.go`; `internal/mail/judge`; `make score` |
 | Slow DNS holds a message up for 3 s at most | `internal/mail/scan` |
-| Bounces, automatic replies, and [the codes and receipts that we can tell](../docs/keys.md#mail-that-is-never-marked) are never marked, and spam that is dressed so still gets hints | `spared_test.go`, in `e2e/mail` and `internal/mail/fingerprint` |
+| No count marks [the codes and receipts that we can tell](../docs/keys.md#mail-that-no-count-marks), and no report has them refused; bounces and automatic replies are never marked; spam that is dressed so still gets hints | `spared_test.go`, in `e2e/mail` and `internal/mail/fingerprint`; `origin_test.go` in `internal/mail/judge` |
+| Reports of an unsigned copy mark no signed mail, and reports of a phishing copy have no original refused | `origin_test.go`, in `e2e/mail` and `internal/mail/judge`; `milter_test.go` |
+| A sweep deletes nothing, and moves no message that has been read, or that its reader has moved back | `e2e/mail/sweep_test.go` |
 | No letter of six words is marked for its wrapping. Near copies share a key that hints, and no key depends on a number in the text or a link's path | `internal/mail/fingerprint`, on mail that we wrote; `make score`, on [real mail](../docs/keys.md#how-well-it-does) |
 | The allow list overrides the network, and needs no restart | `allow_test.go`; `internal/mail/allow` |
 | Exim, Rspamd and SpamAssassin report and score keys, and deliver while the node or the milter is dead, or the milter frozen | `filters_test.go` and `frozen_test.go`, with the files in `contrib/` |

@@ -23,6 +23,7 @@ func newFingerprint() *cobra.Command {
 		Long: `Print the key whose listing would mark a message, and exit 1 if it has none.
 
 Signed mail has none, and nor has mail that may be one person's, such as a bounce or a code.
+Only reports of spam, which have other keys, can mark such mail.
 With --all, the keys that can only hint are printed too, one a line, each followed by its kind.
 
 The message, with its header, is read from FILE or from standard input. Of an mbox, the first is taken.
@@ -47,7 +48,7 @@ sender on an earlier day. The recipe is "` + fingerprint.Version + `".`,
 		lines := keyLines(m, *familiar && m.Aligned, *all)
 		if len(lines) == 0 {
 			why := cmp.Or(sketch.Spared, "its sender has signed it")
-			return fmt.Errorf("this message is never marked: %s; --all prints any keys that hint", why)
+			return fmt.Errorf("this message is never marked by a count of deliveries: %s; --all prints any keys that hint", why)
 		}
 		_, err = cmd.OutOrStdout().Write(lines)
 		return err

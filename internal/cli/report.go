@@ -35,7 +35,7 @@ func newReport() *cobra.Command {
 At this site your report marks further copies at once. With --user it is only that user's, and marks them once a second has agreed.
 
 In a network a relay counts once however often it reports, and reports are counted apart from sightings.
-They include the keys of a message's subject, reply address, links and files. Whoever guesses
+They include the keys of a message's subject, reply address, links, files and origin. Whoever guesses
 one of those can learn that this relay had it, so report no wanted mail.
 
 A line for each message says "taken" once its report is on the node's disk. Nothing is reported

@@ -61,7 +61,7 @@ func OfContents(fingerprint []byte) bool {
 
 // Sketch is what a message's keys are made from. The zero value gives none.
 type Sketch struct {
-	// Spared says why the message is never marked, whoever sent it. It is empty if the message can be.
+	// Spared says why no count marks the message, whoever sent it. It is empty if the message can be.
 	Spared string
 
 	// copies has a digest of all its words, and one of those of a message that it returns.
