@@ -464,3 +464,7 @@ The milter's two refusing cases had a server that it had not met at 546f15f5 too
 | `judge.TestMarksAreFewAndSafeToShow` | It reads the latest hundred marks from the history on disk, since the list in memory is gone | Yes: the same assertions |
 | `cli.TestAFollowerCanJoin`, `TestARunningFollowerBecomesTheMemberThatJoined` | Their shared body also serves a node that was alone | Yes: their steps are unchanged |
 | `scan`'s tests of spam reports | They pass a reporter | Yes: only the call differs |
+
+## For the pace of refused mail
+
+`sim.TestOverloadedMachinesGoOnListing` needed a queue that had dropped something, to show that its overload was real. Streams drop nothing, and push back instead. It now needs a drop or a refusal. Its workload, its rates and its bound on every queue are unchanged.

@@ -13,6 +13,9 @@ type TempoWord uint8
 
 const wordsPerTempo = 16
 
+// starvedWord asks for more than the slowest tempo.
+const starvedWord = params.MaxTempo * wordsPerTempo
+
 // A Metronome sets a peer's tempo, and the length and the budget of its ticks.
 //
 // It needs no clock of its own. A driver begins each tick as long after the last as it was asked to, so
@@ -90,6 +93,9 @@ func (m *Metronome) Set(most TempoWord, strained, spared bool) TempoWord {
 		m.need -= params.TempoEase
 	}
 	m.need, m.heard = min(params.MaxTempo-1, max(m.need, m.crowding)), float64(most)/wordsPerTempo
+	if m.Starved() {
+		return starvedWord
+	}
 	return TempoWord(math.Round(m.need * wordsPerTempo))
 }
 
@@ -109,6 +115,9 @@ func (m *Metronome) Coping() bool { return m.Crowded() && m.tickedAt >= m.troubl
 
 // Starved says that ticks are late even at the slowest tempo.
 func (m *Metronome) Starved() bool { return m.Late > params.Tick }
+
+// Overfull says that most neighbours are Starved too, so that only less mail can help.
+func (m *Metronome) Overfull() bool { return m.Starved() && m.heard >= starvedWord/wordsPerTempo }
 
 func (m *Metronome) stretch() float64 {
 	if m.Pressed() {

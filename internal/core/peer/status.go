@@ -75,8 +75,8 @@ func (p *Peer) Status(now clock.Time) Status {
 	for kind := wire.Reports; kind < wire.Kinds; kind++ {
 		s.Counters["received_bytes_"+kind.String()] = p.counts.receivedBytes[kind]
 	}
-	p.describeMail(&s)
 	s.Pace, s.Tempo = math.Round(10*p.now.Pace.PerSecond())/10, math.Round(10*p.now.Tempo)/10
+	p.describeMail(&s)
 	if own.seated() {
 		p.describeRoles(&s, own)
 	}

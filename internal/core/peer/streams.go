@@ -140,6 +140,7 @@ func (p *Peer) adopt() {
 	seat := t.seat
 	seat.Rules, seat.Self = t.rules, p.self
 	p.plane.Adopt(p.now, seat)
+	p.room.adoptedAt = p.now.Mono
 	p.beginResigning()
 }
 
@@ -273,6 +274,7 @@ func (p *Peer) describeMail(s *Status) {
 	counted := p.plane.Status()
 	late, _ := p.plane.Late(params.LongestWait(p.cfg.Genesis.Epoch))
 	s.PendingReports, s.HeldBack = counted.Unsaved+len(p.undated.has), late+p.undated.closed.Len()
+	s.Pace = math.Round(10*p.pace()) / 10
 	s.Refusing = p.stuffed() || p.now.Mono < p.room.refusedUntil
 	s.Counters["reports_saved"] = counted.Saved
 	s.LogDamaged = s.LogDamaged || p.shelves.Damaged()

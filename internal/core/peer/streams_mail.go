@@ -62,7 +62,11 @@ func (p *Peer) keep(r evidence.Report) bool {
 	v := p.counted.rules
 	listed := p.feed.List.Had(r.Item, v.EpochOf(r)+1)
 	superfluous := r.Ticket().Fraction()*float64(listed) > float64(2*v.Roster.Sizes.Sample)
-	return p.plane.Observe(p.now, r, v.Sampled(r) && !superfluous)
+	marks := lo.Ternary(v.Sampled(r) && !superfluous, plane.ToKeepers, 0)
+	if p.room.wasRefused(r.Item) {
+		marks |= plane.Slow
+	}
+	return p.plane.Observe(p.now, r, marks)
 }
 
 // stuffed says whether the peer keeps as much mail as it may.

@@ -5,60 +5,145 @@ package peer
 // This file is the back-pressure on a relay. Mail that is confirmed is never lost, so a peer refuses only to keep its backlog short.
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"github.com/samber/lo"
 
 	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/plane"
+	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 type room struct {
-	// earned is how much mail the peer may take while it is backed up, as of earnedAt, when so many reports had been saved.
-	earned   float64
-	earnedAt time.Duration
-	saved    uint64
+	// pace is how many reports a second the peer takes, or 0 if it has not lately been backed up.
+	pace     float64
+	backedUp bool
+	// overfull says that the machines have not kept up even at the slowest tempo, and have yet to list what they took.
+	overfull bool
+	// adoptedAt is when the plane began to count under its version.
+	adoptedAt time.Duration
+	saving
+
+	// line has the keys of what has been left with the relay, and backlog those of it that have just been let in.
+	line    line
+	backlog map[uint64]struct{}
+	// newMail is overdrawn while mail that comes for the first time is not light.
+	newMail flow.Bucket
 	// refusedUntil is a little after the last refusal.
 	refusedUntil time.Duration
 }
 
-// Screen refuses a batch while the peer is backed up. But it then takes one report for every two that
-// are saved, and a quarter of the planned mail in any case. So light mail passes, and the backlog still shrinks.
+// Screen refuses a batch for which the peer has no room. An item counts only if its holders take it at about one time, so batches are
+// let in by the order of their first offer. But light new mail is taken at once, even from among a refused batch.
+// Otherwise a burst would make all mail late for as long as it takes to work that off.
 func (p *Peer) Screen(now clock.Time, batch []evidence.Item, waiting int) error {
 	p.advance(now)
-	counted, r := p.plane.Status(), &p.room
-	outruns := p.now.Connected && p.counted.seated() && p.counted.prover.Outruns()
-	p.earn(counted.Saved, outruns)
-	shut := p.stuffed() || p.owesFirst()
-	if !shut && !outruns && !p.isBackedUp(counted.Unsaved+waiting) {
+	r, shut := &p.room, p.stuffed() || p.owesFirst()
+	p.earn(waiting)
+	if !shut && r.pace == 0 {
+		r.line, r.backlog = line{}, nil
 		return nil
 	}
-	news := lo.CountBy(batch, func(item evidence.Item) bool { return item != "" && !p.holds(nil, item, p.now.Epoch) })
-	if news == 0 || r.earned > 0 && !shut {
-		r.earned -= float64(news)
-		return nil
+	keys := lo.Map(batch, func(item evidence.Item, _ int) uint64 { return store.Key(item) })
+	lacked := lo.Filter(lo.Range(len(batch)), func(i, _ int) bool { return batch[i] != "" && !p.holds(nil, batch[i], p.now.Epoch) })
+	news, again := lo.FilterReject(lacked, func(i, _ int) bool { return !r.line.has(keys[i]) })
+	light, heavy := news, again
+	if !p.isLight(len(news)) || shut {
+		light, heavy = nil, lacked
 	}
-	p.counts.refusedMail++
-	r.refusedUntil = now.Mono + params.PressedFor
-	if p.now.Crowded && len(batch) > MailPerTurn {
-		return &Refusal{Delay: lo.Ternary(p.now.Pressed, params.LongestDelay, params.RelayTurn/4)}
+	if len(heavy) > 0 && !r.line.join(pick(keys, heavy), !shut) {
+		return p.refuse(len(batch), light)
 	}
-	return &Refusal{}
+	r.backlog = lo.Keyify(pick(keys, again))
+	return nil
 }
 
-// earn counts no receipts while the peer's items outrun the juries. Those are then the limit.
-func (p *Peer) earn(saved uint64, outruns bool) {
-	r, v := &p.room, p.counted.rules
-	least := params.LeastPaceShare * float64(v.Roster.Sizes.PlannedMail) * (p.now.Mono - r.earnedAt).Seconds()
-	if outruns {
-		r.earned = min(MailPerTurn, r.earned+least)
-	} else {
-		r.earned = min(params.MailPerSecond, r.earned+max(least, float64(saved-r.saved)/2))
+// wasRefused says whether an item of the batch that has just been let in is to leave after new mail.
+func (r *room) wasRefused(item evidence.Item) bool { return lo.HasKey(r.backlog, store.Key(item)) }
+
+// isLight takes the number of reports that are offered for the first time.
+func (p *Peer) isLight(news int) bool {
+	bucket, rate := &p.room.newMail, float64(p.counted.rules.Roster.Sizes.PlannedMail)
+	if p.room.overfull {
+		rate *= params.LeastPaceShare
 	}
-	r.earnedAt, r.saved = p.now.Mono, saved
+	bucket.Resize(p.now.Mono, rate, rate*params.RelayTurn.Seconds())
+	bucket.Spend(p.now.Mono, float64(news))
+	return bucket.Tokens(p.now.Mono) >= 0
+}
+
+func (p *Peer) refuse(reports int, spared []int) *Refusal {
+	p.counts.refusedMail++
+	p.room.refusedUntil = p.now.Mono + params.PressedFor
+	refusal := &Refusal{spared: spared}
+	if p.now.Crowded && reports > MailPerTurn {
+		heavy := p.now.Pressed && p.room.newMail.Tokens(p.now.Mono) < 0 // Light mail may be waiting behind the batch.
+		refusal.Delay = lo.Ternary(heavy, params.LongestDelay, params.RelayTurn/4)
+	}
+	return refusal
+}
+
+// saving is how fast the peer's reports are saved.
+type saving struct {
+	// As of at, so many had been saved: in all, in about the last epoch, and in the last moments.
+	at                    time.Duration
+	saved                 uint64
+	savedLately, savedNow float64
+	// fastest is the most that have lately been saved in a second.
+	fastest float64
+}
+
+// note returns the seconds since it was last called.
+func (s *saving) note(now, lately time.Duration, saved uint64) (passed float64) {
+	more, gap := float64(saved-s.saved), now-s.at
+	faded := func(count float64, life time.Duration) float64 { return count * math.Exp(-float64(gap)/float64(life)) }
+	s.at, s.saved = now, saved
+	s.savedLately, s.savedNow = more+faded(s.savedLately, lately), more+faded(s.savedNow, params.RelayTurn)
+	s.fastest = max(s.savedNow/(params.RelayTurn+gap).Seconds(), faded(s.fastest, 2*lately))
+	return gap.Seconds()
+}
+
+// earn works out how much mail the peer may take. After it has been backed up it begins slowly, or its relay would at once back it up again.
+func (p *Peer) earn(waiting int) {
+	r, counted, lately := &p.room, p.plane.Status(), params.LongestWait(p.cfg.Genesis.Epoch)
+	passed := min(r.note(p.now.Mono, lately, counted.Saved), params.LongestDelay.Seconds())
+	r.overfull = !p.recovers() && (p.metronome.Overfull() || r.overfull && p.unlisted().Longest > lately/3)
+	r.backedUp = p.isBackedUp(counted.Unsaved + waiting)
+	planned := float64(p.counted.rules.Roster.Sizes.PlannedMail)
+	switch {
+	case r.backedUp:
+		r.pace = max(planned, r.fastest/2)
+	case r.pace > params.TopPace || !p.now.Connected || p.now.Mono >= r.refusedUntil || float64(len(r.line.numbers)) <= min(r.savedLately, params.MailPerSecond): // All that the relay keeps can be in time.
+		r.pace = 0
+	case r.pace > 0:
+		r.pace = max(params.LeastPaceShare*planned, r.pace*math.Pow(p.paceGrowth(), passed))
+	}
+	r.line.call(p.pace() * passed)
+}
+
+// pace returns how many reports a second the peer takes, beside light mail.
+func (p *Peer) pace() float64 {
+	if p.room.backedUp {
+		return params.LeastPaceShare * float64(p.counted.rules.Roster.Sizes.PlannedMail)
+	}
+	return cmp.Or(p.room.pace, params.TopPace)
+}
+
+// paceGrowth returns by how much the pace changes in a second. A peer that has little room learns only some ten seconds later that it was too high.
+func (p *Peer) paceGrowth() float64 {
+	switch {
+	case p.isStrained() || p.now.Tempo > params.CopingTempo || p.counted.seated() && p.counted.prover.Lags():
+		return 0.9
+	case p.now.Pressed || p.now.Crowded:
+		return 1.05
+	}
+	return 1.25
 }
 
 // isBackedUp says whether too much of the peer's mail waits for receipts, or too many items for their listings.
@@ -73,12 +158,29 @@ func (p *Peer) isBackedUp(unsaved int) bool {
 	if !restarted && float64(unsaved) > params.TopPace*params.LongestBatch(epoch).Seconds() {
 		return true
 	}
-	late, taken := p.plane.Late(plane.SealLife)
-	if late > max(params.MailPerSecond, taken/2) && p.now.Mono > p.cutAt+plane.SealLife {
+	if p.counted.seated() && p.counted.prover.Outruns(p.metronome.Late > params.MaxTempo*params.LateStep) {
 		return true
 	}
+	if p.recovers() {
+		return false
+	}
+	if p.room.overfull {
+		return true
+	}
+	if !p.now.Crowded && float64(p.plane.Unsent()) > max(plane.PageRows, p.room.savedLately) { // Its lines are the limit.
+		return true
+	}
+	late, _ := p.plane.Late(plane.SealLife)
 	unlisted := p.unlisted()
-	return unlisted.Items > params.Overlap && unlisted.Longest >= params.RefuseBehind(epoch)
+	return float64(late) > max(params.MailPerSecond, p.room.savedLately) ||
+		unlisted.Items > params.Overlap && unlisted.Longest >= params.RefuseBehind(epoch)
+}
+
+// recovers says that a cut, a restart or a new version has just left a backlog, which will pass by itself.
+func (p *Peer) recovers() bool {
+	since := max(p.cutAt, p.room.adoptedAt)
+	founds := since < params.Fresh && p.cfg.Genesis.EpochAt(started(p.now.Time)) <= 1
+	return !founds && p.now.Mono < since+params.LongestWait(p.cfg.Genesis.Epoch)
 }
 
 // owesFirst says whether a full machine is stale, and has much late mail. New mail would keep it so for longer.

@@ -43,6 +43,7 @@ func (p *Peer) keepPace() {
 	s.lines = p.links.Load(p.now.Mono, p.neighbours())
 	p.links.Tempo = p.metronome.Set(s.lines.Tempo, p.isStrained(), !p.now.Connected)
 	s.setAt = p.now.Mono
+	p.earn(0)
 	clear(s.intake)
 }
 

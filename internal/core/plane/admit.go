@@ -75,15 +75,12 @@ func (p *Plane) takeNew(l *link, lane Lane, t *table, r Row) bool {
 	}
 	// The end of an allowance takes only verified reports, so that forgeries cannot use it all up.
 	left := p.allowed(t, r.Report.Holder, at, marks)
-	checks := p.Random.IntN(l.suspicion.odds()) == 0 || left > 0 && left <= leastAllowance/2
-	if checks && !p.verify(r.Report)[0] {
-		l.suspicion.raise()
+	if !p.spotCheck(l, t, r, left > 0 && left <= leastAllowance/2) {
 		return true
 	}
-	l.suspicion.trust++
 	marks |= p.lateness(t)
 	fills := p.fillsGap(l, lane, t.epoch, marks)
-	if left <= 0 && !fills {
+	if (left <= 0 || lane == SlowLane && r.Marks.has(Own)) && !fills { // Only its holder can slow a report.
 		marks |= Slow
 	}
 	switch {
@@ -99,5 +96,5 @@ func (p *Plane) takeNew(l *link, lane Lane, t *table, r Row) bool {
 // shun stops following a liar. That is not for good, since an honest machine can flip a bit.
 func (p *Plane) shun(l *link) {
 	l.suspicion.raise()
-	l.follower, l.greetAt = nil, p.now.Mono+params.Ban
+	l.follower, l.suspicion.shunnedUntil = nil, p.now.Mono+params.Ban
 }

@@ -92,22 +92,47 @@ func (p *Plane) sweepShelves() {
 		if swept || len(p.asking) >= maxAsking || !p.open(t) {
 			continue
 		}
-		for ; t.swept < len(t.own) && len(p.asking) < maxAsking; t.swept++ {
+		served := p.servedRows(t)
+		for ; t.swept < len(t.own) && int(t.own[t.swept]) < served && len(p.asking) < maxAsking; t.swept++ {
 			p.beginAsking(t, &t.rows[t.own[t.swept]])
 		}
 	}
 }
 
+// servedRows returns how many of a shelf's rows may be asked about. On full lines those must have left for most mates that take any.
+// A seal would otherwise have them fetched out of turn, and fail all the same.
+func (p *Plane) servedRows(t *table) int {
+	served := []int{len(t.rows)}
+	for _, l := range p.streams {
+		if s := l.server; p.now.Pressed && l.mate && s != nil && s.roomFor(false) <= 0 {
+			if at := s.progressIn(t); at != nil {
+				served = append(served, min(at.at[FirstLane].Rows, at.at[SlowLane].Rows))
+				continue
+			}
+		}
+		if l.mate {
+			served = append(served, len(t.rows))
+		}
+	}
+	slices.Sort(served)
+	return served[len(served)/2]
+}
+
 // sendAsks tries one path to the home, then several, and then several to each other choice in turn.
 func (p *Plane) sendAsks() {
 	var parcels []*parcel
-	for room := p.now.Budget(tickAsks); room > 0 && p.timers.Due(p.now.Mono); {
+	for room := tickAsks; room > 0 && p.timers.Due(p.now.Mono); {
 		a := p.timers.Pop()
 		if p.asking[a.name] != a || a.due > p.now.Mono {
 			continue
 		}
 		if a.table.epoch < p.oldest {
 			delete(p.asking, a.name)
+			continue
+		}
+		if a.tries > 0 && !a.urgent && p.now.Pressed && !p.retries.Take(p.now.Mono) {
+			a.due = p.now.Mono + sealEvery
+			p.timers.Set(a.due, a)
 			continue
 		}
 		report, intact := p.read(a.table.epoch, a.at)
@@ -133,7 +158,8 @@ func (p *Plane) sendAsks() {
 		if a.urgent {
 			wait = min(wait, (urgentWait+p.now.RoundTrip)<<a.tries)
 		}
-		a.tries, a.due = a.tries+1, p.now.Mono+p.now.Stretch(wait)
+		wait = min(p.now.Stretch(wait), max(wait, longestSealGap+SealLife)) // By then its seal has failed, however slow the peers are.
+		a.tries, a.due = a.tries+1, p.now.Mono+wait
 		p.timers.Set(a.due, a)
 	}
 	for _, parcel := range parcels {

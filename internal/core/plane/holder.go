@@ -19,12 +19,15 @@ type holder struct {
 	owing  []*table
 	asking map[Name]*ask
 	timers flow.Timers[*ask]
+	// retries bounds those of a pressed peer. Each report that is saved earns one, so that failures cannot fill the lines.
+	retries flow.Bucket
 	// goodPaths has the path that last brought a receipt from each committee.
 	goodPaths map[int]int
 	failures  map[int]failures // by committee, since its last receipt
 
 	// Of the reports that have been taken, some are signed for, and some of those receipts are safe on the disk.
 	taken, signed, saved uint64
+	takenByTick          uint64
 	unsynced             flow.FIFO[savedAt]
 	// takenBy has what taken was at each recent beat.
 	takenBy []takenBy
@@ -35,18 +38,16 @@ type takenBy struct {
 	taken uint64
 }
 
-// Observe logs a true report of the peer's own. One that is not to be sent is only remembered. It returns false if the disk takes no more.
-func (p *Plane) Observe(now role.Moment, r evidence.Report, send bool) bool {
+// Observe logs a true report of the peer's own. It is only remembered, unless it is marked ToKeepers. One that is Slow leaves after the others.
+// It returns false if the disk takes no more.
+func (p *Plane) Observe(now role.Moment, r evidence.Report, marks Marks) bool {
 	p.now = now
 	t, name := p.table(p.seat.Rules.EpochOf(r)), NameOf(r)
 	if t == nil || p.takes(spent) {
 		return false
 	}
-	at, marks := placesUnder(p.seat.Rules, r.Item), Own|p.lateness(t)
-	if send {
-		marks |= ToKeepers
-	}
-	marks = p.settle(marks, at)
+	at, send := placesUnder(p.seat.Rules, r.Item), marks.has(ToKeepers)
+	marks = p.settle(marks|Own|p.lateness(t), at)
 	if p.open(t) {
 		if known := t.find(name); known != nil && known.marks.has(Own) {
 			return true
@@ -136,6 +137,17 @@ func (p *Plane) Late(wait time.Duration) (late, taken int) {
 		}
 	}
 	return max(0, late-taken), taken
+}
+
+// Unsent returns how many of the peer's unsaved reports wait for room on the links to most of its mates.
+func (p *Plane) Unsent() (reports int) {
+	for _, t := range p.owing {
+		if t.contents != nil && t.ready {
+			served, _ := slices.BinarySearch(t.own, int32(p.servedRows(t)))
+			reports += min(t.unsaved, len(t.own)-served)
+		}
+	}
+	return reports
 }
 
 func (p *Plane) unsaved() (reports int) {

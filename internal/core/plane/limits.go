@@ -55,6 +55,8 @@ const (
 	// tickWork is what a tick may spend on streams, and rowWork what a row costs that is logged, loaded or read.
 	tickWork = params.TickWork / 2
 	rowWork  = 2 * time.Microsecond
+	// mailWork is what each of the peer's own reports adds to a budget that has been cut. It is about what taking one costs.
+	mailWork = 100 * time.Microsecond
 	// leastLaneShare gives each lane that part of a tick's work, however full the others are. A large relay's mail takes the last.
 	leastLaneShare = 4
 	// skipWork is for a row that a lane passes over.
@@ -90,6 +92,8 @@ const (
 	// firstSuspicion is for how many reports a link is verified after a forgery. It doubles up to mostSuspicion.
 	firstSuspicion = 256
 	mostSuspicion  = 1 << 16
+	// probation is how long a link that has been shunned takes to have its full credit again.
+	probation = 5 * params.Ban
 	// maxVerdicts is how many reports are remembered as verified, at least.
 	maxVerdicts = 1 << 15
 

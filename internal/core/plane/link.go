@@ -29,7 +29,7 @@ type link struct {
 
 	// The rest outlasts a session, so that a liar gains nothing by beginning another.
 	owed      [Lanes]float64 // what the flood budget has yet to pay for
-	suspicion suspicion
+	suspicion *suspicion
 	ration    flow.Bucket // of slow reports in its seals
 	greetAt   time.Duration
 	heardAt   time.Duration // the last beat at which it was heard
@@ -40,7 +40,7 @@ func (l *link) onPath() bool { return l.index != nowhere && !l.mate }
 
 // newLink returns one with a peer of any version.
 func (p *Plane) newLink(id roster.ID) *link {
-	l := &link{id: id, committee: nowhere, seat: nowhere, index: nowhere, ration: p.newRation(2)}
+	l := &link{id: id, committee: nowhere, seat: nowhere, index: nowhere, ration: p.newRation(2), suspicion: p.suspicionOf(id)}
 	if place, seated := p.seat.Rules.Layout.Place(id); seated {
 		l.committee, l.seat = place.Committee, place.Seat
 		l.mate = l.committee == p.committee

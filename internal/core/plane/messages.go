@@ -154,7 +154,9 @@ func appendRows(b []byte, rows []Row) []byte {
 }
 
 // readRows works out no name of a report that is sent whole.
-func readRows(in *wire.Reader) (rows []Row) {
+func readRows(in *wire.Reader) []Row {
+	var room [PageRows]Row // So that the rows take one allocation, of the right size.
+	rows := room[:0]
 	for in.More() && len(rows) < PageRows {
 		first := in.Int()
 		row := Row{Marks: Marks(first>>1) & onWire}
@@ -165,7 +167,7 @@ func readRows(in *wire.Reader) (rows []Row) {
 		}
 		rows = append(rows, row)
 	}
-	return rows
+	return append([]Row(nil), rows...)
 }
 
 // PageBody has a lane's rows of one shelf, from the last page up to a cursor.

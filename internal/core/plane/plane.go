@@ -42,8 +42,8 @@ const (
 // Links is what the plane needs to know of them.
 type Links interface {
 	Heard(now time.Duration, id roster.ID) bool
-	// Room returns how many more bytes a link takes now.
-	Room(id roster.ID) int
+	// Room returns how many more bytes a link takes now, and how many of those a backlog should leave.
+	Room(id roster.ID) (free, reserved int)
 }
 
 // Config is what a Plane starts from.
@@ -79,6 +79,7 @@ type Plane struct {
 	up             map[roster.ID]bool
 	eager          flow.Bucket
 	shares         map[roster.ID]*flow.Bucket // of a tight disk, by holder
+	suspicions     map[roster.ID]*suspicion
 	found          []shelf.Place
 	oldest         uint64 // the first epoch that is kept
 	statement      Statement
@@ -131,6 +132,7 @@ type term struct {
 func New(cfg Config) *Plane {
 	cfg.Budget = cmp.Or(cfg.Budget, DefaultBudget)
 	p := &Plane{Config: cfg, up: map[roster.ID]bool{}, shares: map[roster.ID]*flow.Bucket{}, eager: flow.NewBucket(eagerRows, 2*eagerRows)}
+	p.suspicions = map[roster.ID]*suspicion{}
 	p.recallStatement()
 	if len(p.statement.Eras) > 0 {
 		p.era().Away, p.era().Missed = Never, Never
@@ -181,6 +183,7 @@ func (p *Plane) takeSeat() {
 	p.turns = flow.NewBucket(1/sealEvery.Seconds(), 1)
 	p.extra = flow.NewBucket(params.ExtraTurns/float64(p.seat.Seats()), params.ExtraTurnBurst)
 	p.sealer.ration = p.newRation(1)
+	p.retries = flow.NewBucket(p.seat.PlannedMail(), PageRows)
 }
 
 // forgetTables leaves only what the store knows. Shelves whose summaries are behind are read again.
@@ -221,7 +224,10 @@ func (p *Plane) epochAfter(d time.Duration) uint64 {
 	return p.seat.Rules.Genesis.EpochAt(p.now.Wall.Add(d))
 }
 
-func (p *Plane) budget() params.Work { return params.Work(p.now.Budget(int(tickWork))) }
+// budget is a tick's. No budget bounds the mail that a starved peer takes, so that brings its own, or it could not be sent as fast.
+func (p *Plane) budget() params.Work {
+	return min(tickWork, params.Work(p.now.Budget(int(tickWork)))+params.Work(p.taken-p.takenByTick)*mailWork)
+}
 
 // busy says that messages should wait for their links' slots, and so share frames.
 func (p *Plane) busy() bool { return p.eager.Tokens(p.now.Mono) <= 0 }
@@ -251,6 +257,7 @@ func (p *Plane) Tick(now role.Moment) Output {
 		p.tidyTables()
 	}
 	p.countSaved()
+	p.takenByTick = p.taken
 	out := p.out
 	p.out = Output{}
 	return out
@@ -291,7 +298,7 @@ func (p *Plane) tendLinks() {
 		switch follows := p.seated() && p.follows(l); {
 		case !follows:
 			l.follower = nil
-		case l.follower == nil && p.now.Mono >= l.greetAt:
+		case l.follower == nil && p.now.Mono >= max(l.greetAt, l.suspicion.shunnedUntil):
 			p.greet(l)
 		}
 	}

@@ -82,6 +82,7 @@ func (p *Plane) logReceipt(t *table, receipt rules.Receipt, names []Name) {
 	t.unsaved = max(0, t.unsaved-len(names))
 	p.sum(t)
 	p.signed += uint64(len(names))
+	p.retries.Spend(p.now.Mono, -float64(len(names)))
 	p.unsynced.Push(savedAt{t.lastReceipt, p.signed})
 	for _, name := range names {
 		if a := p.asking[name]; a != nil && a.urgent {

@@ -252,7 +252,7 @@ func TestAFullDiskRefusesMailAndDropsNone(t *testing.T) {
 		w.start(id, plane.Intact)
 	}
 	r, n := w.save(w.item(), 0), w.nodes[1]
-	for taken := 0; !n.Full() && n.Observe(n.moment(), w.ReportAt(w.item(), 1, w.wall()), true); taken++ {
+	for taken := 0; !n.Full() && n.Observe(n.moment(), w.ReportAt(w.item(), 1, w.wall()), plane.ToKeepers); taken++ {
 		if taken > 1<<20/100 {
 			t.Fatalf("a node with 1 MiB has taken %d reports", taken)
 		}

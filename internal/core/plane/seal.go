@@ -196,7 +196,7 @@ func (p *Plane) openSeal(all []asked, urgent bool) {
 	p.seals = append(p.seals, s)
 	body := names.Pack()
 	for _, l := range p.active {
-		if l.mate && p.Links.Heard(p.now.Mono, l.id) && (!all[0].slow || p.Links.Room(l.id) > 0) { // A flood must not fill a thin line.
+		if room, _ := p.Links.Room(l.id); l.mate && p.Links.Heard(p.now.Mono, l.id) && (!all[0].slow || room > 0) { // A flood must not fill a thin line.
 			p.send(l, wire.Seal, s.epoch, body, !urgent && p.busy())
 		}
 	}

@@ -28,9 +28,10 @@ type server struct {
 	// behind has the shelves that the follower has yet to be served in full, newest first.
 	behind []*progress
 	// due says of each lane that it is to be served now, and not in the next slot.
-	due   [Lanes]bool
-	room  int // the bytes that the link takes in this tick
-	wants flow.FIFO[wanted]
+	due [Lanes]bool
+	// room is the bytes that the link takes in this tick. Of those, reserved are for the first lane alone.
+	room, reserved int
+	wants          flow.FIFO[wanted]
 }
 
 type progress struct {
@@ -159,13 +160,13 @@ func (p *Plane) serveLinks() {
 				s.due[FirstLane], s.due[KeptLane] = true, true
 			}
 			if s.due != [Lanes]bool{} || s.wants.Len() > 0 {
-				s.room = p.Links.Room(l.id)
+				p.measureRoom(l)
 			}
-			p.serveLane(l, FirstLane)
 			p.serveWants(l)
+			p.serveLane(l, FirstLane)
 		}
 	}
-	for lane := KeptLane; lane < Lanes; lane++ {
+	for _, lane := range lo.Ternary(p.Random.IntN(2) == 0, []Lane{KeptLane, SlowLane}, []Lane{SlowLane, KeptLane}) { // They share what room is left.
 		p.work = max(p.work, p.budget()/leastLaneShare)
 		for l := range p.inTurn {
 			if l.server != nil {
@@ -179,6 +180,14 @@ func (p *Plane) serveLinks() {
 		}
 	}
 }
+
+// measureRoom keeps most of a pressed peer's link for new reports. A backlog would otherwise fill the lines, and narrow every window.
+func (p *Plane) measureRoom(l *link) {
+	free, reserved := p.Links.Room(l.id)
+	l.server.room, l.server.reserved = free, lo.Ternary(p.now.Pressed, reserved, 0)
+}
+
+func (s *server) roomFor(news bool) int { return s.room - lo.Ternary(news, 0, s.reserved) }
 
 // lastServed returns the last epoch that every honest follower takes.
 func (p *Plane) lastServed() uint64 { return p.epochAfter(clock.Skew) }
@@ -225,14 +234,14 @@ func (p *Plane) serveShelf(l *link, lane Lane, at *progress) bool {
 	if at.said[lane] == t.whole && p.summed(t) {
 		return true
 	}
-	if !s.mayServe(lane) || p.work <= 0 || !p.open(t) {
+	if !p.mayServe(s, lane, t) || !p.open(t) {
 		return false
 	}
 	if c := at.at[lane]; c.Rows > len(t.rows) || c != t.cursorAt(c.Rows) {
 		at.at[lane] = Cursor{}
 	}
 	for at.said[lane] != t.whole {
-		if !s.mayServe(lane) || p.work <= 0 {
+		if !p.mayServe(s, lane, t) {
 			return false
 		}
 		page := p.nextPage(l, lane, at)
@@ -253,14 +262,20 @@ func (p *Plane) serveShelf(l *link, lane Lane, at *progress) bool {
 	return true
 }
 
-func (s *server) mayServe(lane Lane) bool { return s.sent[lane] < s.credit[lane] && s.room > 0 }
+func (p *Plane) mayServe(s *server, lane Lane, t *table) bool {
+	return s.sent[lane] < s.credit[lane] && s.roomFor(p.isNews(lane, t)) > 0 && p.work > 0
+}
+
+func (p *Plane) isNews(lane Lane, t *table) bool {
+	return lane == FirstLane && t.epoch+1 >= p.now.Epoch
+}
 
 // nextPage moves a lane on, by a full page or to the shelf's end.
 func (p *Plane) nextPage(l *link, lane Lane, at *progress) PageBody {
 	t, i := at.table, at.at[lane].Rows
 	page := PageBody{Nonce: l.server.nonce, Lane: lane}
 	wanted := l.way() | wayByLane<<lane
-	for ; i < len(t.rows) && len(page.Rows) < PageRows; i++ {
+	for room := l.server.roomFor(p.isNews(lane, t)); i < len(t.rows) && len(page.Rows) < PageRows && room > 0; i++ {
 		if t.ways[i]&wanted != wanted {
 			continue
 		}
@@ -277,6 +292,7 @@ func (p *Plane) nextPage(l *link, lane Lane, at *progress) PageBody {
 			}
 		}
 		page.Rows = append(page.Rows, served)
+		room -= len(served.Name) + len(served.Report.Item) + len(served.Report.Evidence)
 	}
 	p.work -= params.Work(i-at.at[lane].Rows) * skipWork / 4
 	at.at[lane] = t.cursorAt(i)

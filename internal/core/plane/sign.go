@@ -67,6 +67,8 @@ func (p *Plane) gather(l *link, s *awaitedSeal) bool {
 		}
 		p.work -= params.NameWork
 		switch r := t.find(name); {
+		case r == nil && l.follower != nil && l.follower.withdrawn[name]:
+			return false
 		case r == nil:
 			missing = append(missing, Row{Marks: Shared, Name: name})
 		case r.places.of(p.committee) == 0 || !r.marks.has(toAny):

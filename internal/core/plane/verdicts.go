@@ -62,37 +62,3 @@ func (p *Plane) verify(reports ...evidence.Report) []bool {
 	p.work -= work
 	return truths
 }
-
-// suspicion is for how many more reports a link is verified. Each relapse doubles it, so a forger gains about 64 forgeries for each doubling.
-type suspicion struct {
-	left, last int
-	// trust is how many reports it has brought since its last forgery.
-	trust int
-}
-
-// odds returns of how many of a link's new reports one is verified. A forger must first bring true ones.
-func (s *suspicion) odds() int { return min(params.SpotOdds, 1+s.trust/4) }
-
-func (s *suspicion) raise() {
-	if s.left == 0 {
-		s.last = min(max(firstSuspicion, 2*s.last), mostSuspicion)
-	}
-	s.left, s.trust = s.last, 0
-}
-
-// withdrawForgeries leaves only the names of those rows whose reports are false. It says whether there were any.
-func (p *Plane) withdrawForgeries(rows []Row) (found bool) {
-	var reports []evidence.Report
-	var of []*Row
-	for i := range rows {
-		if rows[i].HasBody() {
-			reports, of = append(reports, rows[i].Report), append(of, &rows[i])
-		}
-	}
-	for i, isTrue := range p.verify(reports...) {
-		if !isTrue {
-			of[i].Report, found = evidence.Report{}, true
-		}
-	}
-	return found
-}

@@ -90,7 +90,7 @@ func (p *Plane) readBodies(l *link) {
 				}
 				continue
 			}
-			if !b.Verified || p.withdrawForgeries(rows) {
+			if !b.Verified || p.hasForgery(p.tables[i], rows) {
 				p.shun(l)
 				return
 			}
@@ -161,7 +161,7 @@ func (p *Plane) takeWant(l *link, epoch uint64, names Names) {
 // serveWants verifies what it sends if it is asked to, and withdraws what is false.
 func (p *Plane) serveWants(l *link) {
 	s := l.server
-	for s.wants.Len() > 0 && s.room > 0 && p.work > 0 {
+	for s.wants.Len() > 0 && s.roomFor(false) > 0 && p.work > 0 {
 		want := s.wants.Front()
 		i, found := p.search(want.epoch)
 		if found && !p.open(p.tables[i]) {
@@ -175,8 +175,8 @@ func (p *Plane) serveWants(l *link) {
 				rows[k].Report = p.named(p.tables[i], name)
 			}
 		}
-		if want.Flag {
-			p.withdrawForgeries(rows)
+		if want.Flag && found {
+			p.withdrawForgeries(p.tables[i], rows)
 		}
 		body := BodiesBody{want.Flag, rows}.Pack()
 		s.room -= len(body)

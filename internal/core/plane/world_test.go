@@ -80,7 +80,7 @@ func (w *world) wall() time.Time { return w.Genesis.Start.Add(w.elapsed) }
 func (w *world) epoch() uint64   { return w.Genesis.EpochAt(w.wall()) }
 
 func (n *node) Heard(_ time.Duration, id roster.ID) bool { return n.linked[id] }
-func (n *node) Room(roster.ID) int                       { return params.Window }
+func (n *node) Room(roster.ID) (int, int)                { return params.Window, 0 }
 func (n *node) heard(id roster.ID) bool                  { return id == n.id || n.linked[id] }
 
 func (n *node) moment() role.Moment {
@@ -263,7 +263,7 @@ func (w *world) item(home ...int) evidence.Item {
 func (w *world) observe(item evidence.Item, holder roster.ID, at time.Time) evidence.Report {
 	w.Helper()
 	n, r := w.nodes[holder], w.ReportAt(item, holder, at)
-	if !n.Observe(n.moment(), r, true) {
+	if !n.Observe(n.moment(), r, plane.ToKeepers) {
 		w.Fatalf("peer %d refuses a report", holder)
 	}
 	n.log.Sync()

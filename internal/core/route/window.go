@@ -19,6 +19,11 @@ import (
 type window struct {
 	// flying is the bytes that are on their way. Those that no heartbeat has followed yet are unmarked, and the rest are in flights.
 	size, flying, unmarked int
+	// yielding is the part of size that a backlog should use. It narrows at a far shorter queue, over the quickest echo, so that size need not.
+	yielding int
+	quickest time.Duration
+	// turn is how much may be sent in order though messages wait.
+	turn int
 	// asked is how many of those flights want an echo.
 	asked int
 	// fullUntil is set when an echo is slow, or a message has waited as long for room.
@@ -45,12 +50,13 @@ type flight struct {
 // A new link starts narrow, since after a cut all of a peer's links have much to bring at once.
 // It widens to usualWindow with any traffic, faster until it has been full, and beyond that only while messages wait.
 const (
-	firstWindow = params.Window / 16
-	usualWindow = params.Window / 4
+	firstWindow   = params.Window / 16
+	usualWindow   = params.Window / 4
+	leastYielding = params.LeastWindow / 4
 )
 
 func newWindow() window {
-	return window{size: firstWindow, waiting: *flow.NewFair[parcel](params.WaitingBytes / 4)}
+	return window{size: firstWindow, yielding: firstWindow / 2, quickest: forever, waiting: *flow.NewFair[parcel](params.WaitingBytes / 4)}
 }
 
 const headerBytes = 16
@@ -163,5 +169,12 @@ func (w *window) echoed(reading uint64, trip, slow time.Duration) (waited time.D
 	case w.size < usualWindow || w.waiting.Len() > 0:
 		w.size = min(params.Window, w.size+arrived/4)
 	}
+	w.quickest = min(w.quickest, waited)
+	if waited-w.quickest > slow-params.SlowEcho*2/3 {
+		w.yielding = max(leastYielding, w.yielding/2)
+	} else {
+		w.yielding += arrived / 2
+	}
+	w.yielding, w.turn = min(w.yielding, w.size/2), min(w.turn+arrived/2, w.size/2)
 	return waited
 }

@@ -186,5 +186,6 @@ func TestOverloadedMachinesGoOnListing(t *testing.T) {
 			}
 		}
 	}
-	needCases(t, "statuses of queues that had dropped something", drops, 1)
+	refusals := lo.CountBy(h.Posts, func(p history.Post) bool { return p.Code == http.StatusTooManyRequests })
+	needCases(t, "refusals, and statuses of queues that had dropped something", refusals+drops, 1)
 }

@@ -104,7 +104,7 @@ func (r *standIns) statement() plane.Statement {
 func (r *standIns) serve(e *standInEnd, lane plane.Lane) bool {
 	for _, s := range slices.Backward(r.owedTo(e.near.id, e.far.id).shelves) {
 		for at := e.served[s.epoch]; at[lane].Rows < len(s.rows[lane]); e.served[s.epoch] = at {
-			if e.sent[lane] >= e.heard.Credit[lane] || e.links.Room(e.far.id) <= 0 {
+			if room, _ := e.links.Room(e.far.id); e.sent[lane] >= e.heard.Credit[lane] || room <= 0 {
 				return false
 			}
 			rows := s.rows[lane][at[lane].Rows:]

@@ -38,11 +38,17 @@ func (o *own) noteListed(w *watch) {
 }
 
 // Outruns says whether more of the peer's items wait than the juries can be expected to list in time, by the plan and by what they have lately listed.
-func (p *Prover) Outruns() bool {
+func (p *Prover) Outruns(starved bool) bool {
 	share := min(1, rules.Keepers/float64(p.seat.Rules.Layout.Committees()))
 	planned := share * float64(p.seat.Sizes().PlannedListings) * params.OwnBacklog(p.seat.EpochLength()).Seconds()
+	if starved { // Such machines cannot keep to the plan.
+		planned /= params.MaxTempo
+	}
 	return float64(len(p.own.waiting)) > params.Overlap+planned+p.own.listed
 }
+
+// Lags says whether half as many wait as have lately been listed. That comes some seconds before Outruns.
+func (p *Prover) Lags() bool { return float64(len(p.own.waiting)) > params.Overlap+p.own.listed/2 }
 
 func (p *Prover) fadeOwn(passed time.Duration) {
 	p.own.listed *= math.Exp(-float64(passed) / float64(params.OwnBacklog(p.seat.EpochLength())))

@@ -74,7 +74,7 @@ func (p *Prover) planFor(now role.Moment, d dossier, countedIn uint64) (next pla
 	}
 	next.Count, next.named = d.highest(next.all, countedIn)
 	next.crosses = p.reported(d.item, listed, countedIn) && !p.reported(d.item, next.Count, countedIn)
-	thrift := now.Pressed || next.late
+	thrift := now.Tempo > 1 || next.late
 	return next, next.Count > listed && (next.crosses || !thrift || !p.willDo(listed, next.Count))
 }
 
