@@ -137,7 +137,7 @@ func (l List) Len() int { return len(l.entries) }
 
 // Fingerprint says whether the list has this one.
 func (l List) Fingerprint(fingerprint []byte) bool {
-	return l.has(KindFingerprint, hex.EncodeToString(fingerprint))
+	return len(l.entries) > 0 && l.has(KindFingerprint, hex.EncodeToString(fingerprint))
 }
 
 // Match returns the kind of an entry that allows the message, if one does.

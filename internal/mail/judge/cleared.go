@@ -28,7 +28,7 @@ func clearing(n Network, plan Plan, spam SpamPlan) (f client.Finding, cleared bo
 			continue
 		}
 		if own := gravestOf(n, spam.Marks); !isFirm(own) && own.Status != client.Stale || n.ClearedBy(key, covering(plan.own, spam.Marks[0])) {
-			return client.Finding{Status: client.Cleared, Fingerprint: v.Fingerprint}, true
+			return client.Finding{Status: client.Cleared, Fingerprint: withKey(v, key).Fingerprint}, true
 		}
 	}
 	return f, false

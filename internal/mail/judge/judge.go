@@ -43,6 +43,7 @@ type Network interface {
 	Observe([]client.Observation) []error
 	// Read calls read until its lookups are all of one moment.
 	Read(read func())
+	// LookUp may leave the fingerprint out. Nearly all of a message's verdicts are dropped.
 	LookUp(scheme string, fingerprint []byte) client.Verdict
 	// ClearedBy says whether a key that is cleared would be so by those requests alone whose keys fit.
 	ClearedBy(key []byte, fit func(keys []string) bool) bool

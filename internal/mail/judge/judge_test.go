@@ -58,7 +58,7 @@ func (n *fakeNetwork) Keep(scheme string, key []byte) {
 	n.kept = append(n.kept, scheme+":"+string(key))
 }
 
-func newJudge(t *testing.T) *Judge {
+func newJudge(t testing.TB) *Judge {
 	allowed, err := allow.Open(filepath.Join(t.TempDir(), allow.FileName), slog.New(slog.DiscardHandler))
 	senders, err2 := known.Open(filepath.Join(t.TempDir(), known.FileName))
 	if err := errors.Join(err, err2); err != nil {

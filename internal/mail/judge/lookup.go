@@ -3,6 +3,7 @@ package judge
 // This file scores a message by which of its keys are listed.
 
 import (
+	"encoding/hex"
 	"slices"
 
 	"tallyfold.org/tallyfold/client"
@@ -68,7 +69,11 @@ func gravestOf(n Network, keys [][]byte) client.Finding {
 			continue
 		}
 		for _, key := range keys {
-			f := findingOf(n.LookUp(scheme, key))
+			v := n.LookUp(scheme, key)
+			if unlisted := v.Status == client.NotPopular && v.Remembered == nil && !v.MemoryUnread; unlisted && gravest.Status == client.NotPopular {
+				continue // So it is for nearly all of a message's 200 keys.
+			}
+			f := findingOf(withKey(v, key))
 			if f.Status == client.Remembered {
 				n.Keep(scheme, key)
 			}
@@ -76,6 +81,13 @@ func gravestOf(n Network, keys [][]byte) client.Finding {
 		}
 	}
 	return gravest
+}
+
+func withKey(v client.Verdict, key []byte) client.Verdict {
+	if v.Fingerprint == "" {
+		v.Fingerprint = hex.EncodeToString(key)
+	}
+	return v
 }
 
 func findingOf(v client.Verdict) client.Finding {

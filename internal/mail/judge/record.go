@@ -56,7 +56,7 @@ func (j *Judge) note(m client.Message, f client.Finding, now time.Time) {
 	if mark.From == m.From { // The operator must see all of what they allow.
 		mark.Entry, _ = allow.SenderEntry(m.From, m.Aligned)
 	}
-	mark.Match = j.matchesOf(m)[f.Fingerprint]
+	mark.Match = j.matchOf(m, f.Fingerprint)
 	j.History.Add(mark, m.Keys...) // A request to clear it goes by the first.
 }
 

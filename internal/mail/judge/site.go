@@ -33,8 +33,8 @@ func (Alone) Observe(observations []client.Observation) []error {
 func (Alone) Read(read func()) { read() }
 
 // LookUp names no scheme.
-func (Alone) LookUp(_ string, key []byte) client.Verdict {
-	return client.Verdict{Fingerprint: hex.EncodeToString(key), Status: client.NotPopular}
+func (Alone) LookUp(string, []byte) client.Verdict {
+	return client.Verdict{Status: client.NotPopular}
 }
 
 // ClearedBy is never asked, as nothing is cleared.
@@ -54,7 +54,7 @@ type siteView struct {
 func (s siteView) LookUp(_ string, key []byte) client.Verdict {
 	v := s.evidence.Verdict(key, s.now)
 	if v.Status != client.NotPopular || v.Remembered != nil {
-		v.Fingerprint, v.Cleared = hex.EncodeToString(key), s.network.LookUp(s.network.Schemes()[0], key).Cleared
+		v.Cleared = s.network.LookUp(s.network.Schemes()[0], key).Cleared
 	}
 	return v
 }

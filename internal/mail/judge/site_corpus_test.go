@@ -77,7 +77,7 @@ func TestACorpusAtALoneSite(t *testing.T) {
 			counts[a.spam]["all"]++
 			if f.Score > 0 {
 				counts[a.spam]["scored"]++
-				counts[a.spam][f.Status+" "+j.matchesOf(a.Message)[f.Fingerprint].Kind]++
+				counts[a.spam][f.Status+" "+j.matchOf(a.Message, f.Fingerprint).Kind]++
 			}
 			if f.Marked() {
 				counts[a.spam]["marked"]++

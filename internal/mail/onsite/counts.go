@@ -125,8 +125,9 @@ func (c *Counts) merge(before, came []delivery) []delivery {
 func (c *Counts) bulkAt(key []byte, now time.Time) (at time.Time, remembered bool) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	at = time.Unix(c.Bulk.get(hashOf(key)), 0)
-	return at, now.Sub(at) < rememberedFor
+	unix := c.Bulk.get(hashOf(key))
+	at = time.Unix(unix, 0)
+	return at, unix != 0 && now.Sub(at) < rememberedFor
 }
 
 // Load replaces the counts with those in a file, if there is one.

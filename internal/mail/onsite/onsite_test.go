@@ -185,3 +185,10 @@ func TestAFloodOfOtherMailIsBoundedAndUnlistsNothing(t *testing.T) {
 		t.Errorf("it keeps %d, and says %+v", kept, e.Verdict([]byte("key"), start))
 	}
 }
+
+// A machine with no battery boots in 1970.
+func TestAClockAtZeroListsNothing(t *testing.T) {
+	if got := statuses(open(t, filepath.Join(t.TempDir(), ReportsFile)), time.Unix(60, 0)); got != "- - -" {
+		t.Error(got)
+	}
+}

@@ -67,7 +67,14 @@ func (m Moment) OfList() client.Standing { return ofList(m.Standing, m.Doubt) }
 
 // Verdict looks an item up. A stale peer does not guess, even about an item that it lists.
 func (m Moment) Verdict(item evidence.Item) client.Verdict {
-	v := client.Verdict{Fingerprint: fingerprint(item), Scheme: item.Scheme().String(), Status: client.Stale}
+	v := m.Unnamed(item)
+	v.Fingerprint = fingerprint(item)
+	return v
+}
+
+// Unnamed is Verdict without the fingerprint, for a caller that drops most of its verdicts.
+func (m Moment) Unnamed(item evidence.Item) client.Verdict {
+	v := client.Verdict{Scheme: item.Scheme().String(), Status: client.Stale}
 	if e, why := m.Doubt.Lookup(item); !m.Stale && why == "" {
 		v.Status, v.Count, v.CountedIn, v.LateBy = StatusOf(m.list.Bars(), e), e.Count, e.HeldIn(), e.LateBy
 	} else {

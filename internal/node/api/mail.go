@@ -160,13 +160,14 @@ func (s *server) view() judge.Network {
 	if s.alone() {
 		return judge.Alone{}
 	}
-	return &mailView{server: s, at: answer.Now(s.node)}
+	return &mailView{server: s, at: answer.Now(s.node), now: time.Now()}
 }
 
 // mailView is the [judge.Network] of one request.
 type mailView struct {
 	server *server
 	at     answer.Moment
+	now    time.Time // when its lookups began
 	// kept says that the filter deletes its copy on the answer. So that waits for the disk, until ctx ends.
 	kept bool
 	ctx  context.Context
@@ -241,14 +242,14 @@ func (v *mailView) noteRefusal(f client.Finding) {
 
 func (v *mailView) Read(read func()) {
 	answer.Read(v.server.node, func(at answer.Moment) {
-		v.at = at
+		v.at, v.now = at, time.Now()
 		read()
 	})
 }
 
 func (v *mailView) LookUp(scheme string, fingerprint []byte) client.Verdict {
 	item := checkedItem(scheme, fingerprint)
-	return v.server.recall(v.server.withClearing(v.at.Verdict(item), item), item)
+	return v.server.recall(v.server.withClearing(v.at.Unnamed(item), item), item, v.now)
 }
 
 func (v *mailView) ClearedBy(key []byte, fit func(keys []string) bool) bool {
