@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"strings"
 	"time"
 
@@ -79,6 +80,8 @@ It can be given again at any time, and adds only what is missing. --undo takes o
 			switch {
 			case err != nil:
 				return err
+			case os.Geteuid() != 0 && !o.dryRun:
+				return errors.New("only root may reload Postfix; give this with sudo, or with --dry-run")
 			case o.undo:
 				return o.disconnect(cmd.Context(), cmd.OutOrStdout(), postfix)
 			}

@@ -32,8 +32,10 @@ func (p *Postfix) recordPath() string { return filepath.Join(p.Dir, recordFile) 
 
 func (p *Postfix) readRecord() (record, error) {
 	return disk.Load(p.recordPath(), maxRecordBytes, func(text []byte) (r record, err error) {
-		err = json.Unmarshal(text, &r)
-		return r, err
+		if err := json.Unmarshal(text, &r); err != nil {
+			return r, fmt.Errorf("%w; restore that file, or remove it and undo by hand what the manual's page on Postfix lists", err)
+		}
+		return r, nil
 	})
 }
 
