@@ -236,3 +236,19 @@ func fileExists(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil
 }
+
+func TestTheLinesForMailcowWorkInPostfix(t *testing.T) {
+	t.Parallel()
+	guide, err := os.ReadFile("../../docs/suites.md")
+	must(t, err)
+	site, spam := setUpAlone(t), letter("watches.example", 0, pitch)
+	strict := strings.NewReplacer(`worker "normal" {`, rspamdAsMilter, "greylist = 4; add_header = 6; reject = 15;", "reject = 3;")
+	rspamd := rspamdBefore(t, site.scan, strict.Replace(rspamdKeysSite), "MILTER_AHEAD = false", "MILTER_AHEAD = true")
+	lines := regexp.MustCompile(`(?m)^    tallyfold = .*\n(    .*\n)+`).FindString(string(guide))
+	r := site.host("mx", relayOptions{settings: strings.NewReplacer("    ", "", "172.22.1.1:7402", site.milter, "rspamd:9900", rspamd).Replace(lines)})
+	r.expect("reader", "X-Tallyfold: spam\n"+spam, unscored)
+	site.tallyfold(spam, "report", "--spam")
+	r.expect("reader", spam, "554 ")
+	site.program.stop()
+	r.expect("reader", "X-Tallyfold: spam\n"+spam, `delivered \[\]`)
+}
