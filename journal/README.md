@@ -134,6 +134,8 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [remembering](remembering.md) | a week of listings, in a fixed room on the disk |
 | [relay](relay.md) | one judge for Postfix, Exim, Rspamd and SpamAssassin |
 | [ports](ports.md) | Pyzor, the DNS list and Rspamd, and racing the servers that they replace |
+| [alone](alone.md) | a node with no network; how many recipients and reports it takes; what is stored, and what that costs |
+| [connecting](connecting.md) | merging with a site's Postfix, undoing that, and trying the path without delivering mail |
 | [pages](pages.md) | the status page, and the demo's live view |
 | [manual](manual.md) | what could be cut from the documents; seven founders who follow them; the limit on batches, checked |
 
