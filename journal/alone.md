@@ -50,7 +50,14 @@ Each has its version in its name, as a plea has, and a golden file.
 
 ## Time
 
-TIMES
+`BenchmarkMessage` sends a message of 2 KB to a member of seven. Each cell is the median of four runs' medians, in ms, with the two commits taking turns on an idle machine.
+
+| | milter, new | milter, listed | scan port, new | scan port, listed |
+|---|--:|--:|--:|--:|
+| before | 3.83 | 2.74 | 2.30 | 1.45 |
+| with the site's evidence and the history | 3.99 | 3.05 | 2.67 | 1.59 |
+
+So it had grown, by 4 to 16%. A message has some 200 keys, and each verdict was named in hex and dated, though nearly all are dropped. That is no longer done.
 
 ## Mistakes
 

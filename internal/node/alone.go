@@ -33,6 +33,7 @@ func runAlone(ctx context.Context, dir string, opts *Options) error {
 	}
 	defer clients.Close()
 
+	defer opts.Log.Info("stopped") // Once all is saved.
 	var running sync.WaitGroup
 	defer running.Wait()
 	// The files are saved last, with what the last requests have added.
@@ -48,7 +49,6 @@ func runAlone(ctx context.Context, dir string, opts *Options) error {
 	})
 
 	opts.Log.Info("started", "version", program.Version(), "dir", dir, "alone", true, "api", "http://"+clients.Addr().String())
-	defer opts.Log.Info("stopped")
 	notifyReady(opts.Log)
 	handler := api.NewAlone(api.Local{Mail: mail, Ports: h.Config.PortNames()})
 	if err := serve(serving, clients, h.Gate, handler, genesis.Defaults().Epoch, opts.Log); err != nil || ctx.Err() != nil {
