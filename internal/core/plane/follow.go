@@ -36,7 +36,7 @@ type page struct {
 	epoch          uint64
 	to             Cursor
 	size           int
-	rows           []Row
+	rows           packedRows
 	read           bool
 	came, lookedAt time.Duration
 }
@@ -79,7 +79,7 @@ func (p *Plane) session(l *link, nonce, number, step uint64) *follower {
 	return f
 }
 
-func (p *Plane) takePage(l *link, epoch uint64, body PageBody) {
+func (p *Plane) takePage(l *link, epoch uint64, body packedPage) {
 	f := p.session(l, body.Nonce, body.Number, 1)
 	if f == nil {
 		return
@@ -88,8 +88,8 @@ func (p *Plane) takePage(l *link, epoch uint64, body PageBody) {
 		p.shun(l)
 		return
 	}
-	f.got[body.Lane] += body.Size()
-	f.pages[body.Lane] = append(f.pages[body.Lane], &page{epoch: epoch, to: body.To, size: body.Size(), rows: body.Rows, came: p.now.Mono})
+	f.got[body.Lane] += body.size()
+	f.pages[body.Lane] = append(f.pages[body.Lane], &page{epoch: epoch, to: body.To, size: body.size(), rows: body.rows, came: p.now.Mono})
 }
 
 func (p *Plane) takeLevel(l *link, body LevelBody) {
@@ -140,15 +140,15 @@ func (p *Plane) followLane(l *link, lane Lane) {
 			l.follower = nil
 			return
 		}
-		if pg.epoch > last || pg.read && (len(pg.rows) == 0 || !(f.fed && first) && p.now.Mono < p.nextLook(lane, pg)) {
+		if pg.epoch > last || pg.read && (pg.rows.n == 0 || !(f.fed && first) && p.now.Mono < p.nextLook(lane, pg)) {
 			continue
 		}
 		if p.work <= 0 || !p.hasRoomFor(l, lane) || !p.lookAt(l, lane, pg) {
 			break
 		}
-		first = first && len(pg.rows) == 0
+		first = first && pg.rows.n == 0
 	}
-	for len(f.pages[lane]) > 0 && f.pages[lane][0].read && len(f.pages[lane][0].rows) == 0 {
+	for len(f.pages[lane]) > 0 && f.pages[lane][0].read && f.pages[lane][0].rows.n == 0 {
 		pg := f.pages[lane][0]
 		f.pages[lane][0], f.pages[lane] = nil, f.pages[lane][1:]
 		f.done[lane] += pg.size
@@ -179,15 +179,15 @@ func (p *Plane) nextLook(lane Lane, pg *page) time.Duration {
 // lookAt logs what it can of a page, and wants the rest. It returns false if it must wait for the shelf.
 func (p *Plane) lookAt(l *link, lane Lane, pg *page) bool {
 	t := p.table(pg.epoch)
-	if t == nil || len(pg.rows) == 0 {
-		pg.read, pg.rows = true, nil
+	if t == nil || pg.rows.n == 0 {
+		pg.read, pg.rows = true, packedRows{}
 		return true
 	}
 	if !p.open(t) {
 		return false
 	}
-	missing := pg.rows[:0]
-	for _, r := range pg.rows {
+	missing := p.missing[:0]
+	for r := range pg.rows.all {
 		if r.HasBody() {
 			r.Name = NameOf(r.Report)
 		}
@@ -199,7 +199,10 @@ func (p *Plane) lookAt(l *link, lane Lane, pg *page) bool {
 	if p.now.Mono >= p.firstWant(lane, pg) {
 		p.want(l, lane, t, missing)
 	}
-	pg.read, pg.rows = true, missing
+	if !pg.read || len(missing) < pg.rows.n {
+		pg.rows = packRows(missing)
+	}
+	pg.read, p.missing = true, missing
 	return true
 }
 

@@ -132,44 +132,6 @@ func ReadHello(body []byte) (HelloBody, error) {
 	return h, in.End()
 }
 
-// Row is a report as a page or Bodies has it. If Report has no item, only its name was sent.
-type Row struct {
-	Marks  Marks
-	Name   Name
-	Report evidence.Report
-}
-
-// HasBody says whether the report itself was sent.
-func (r Row) HasBody() bool { return r.Report.Item != "" }
-
-func appendRows(b []byte, rows []Row) []byte {
-	for _, r := range rows {
-		if r.HasBody() {
-			b = r.Report.Pack(appendNumbers(b, uint64(r.Marks)<<1|1))
-		} else {
-			b = append(appendNumbers(b, uint64(r.Marks)<<1), r.Name[:]...)
-		}
-	}
-	return b
-}
-
-// readRows works out no name of a report that is sent whole.
-func readRows(in *wire.Reader) []Row {
-	var room [PageRows]Row // So that the rows take one allocation, of the right size.
-	rows := room[:0]
-	for in.More() && len(rows) < PageRows {
-		first := in.Int()
-		row := Row{Marks: Marks(first>>1) & onWire}
-		if first&1 != 0 {
-			row.Report = evidence.ReadReport(in)
-		} else {
-			in.Fill(row.Name[:])
-		}
-		rows = append(rows, row)
-	}
-	return append([]Row(nil), rows...)
-}
-
 // PageBody has a lane's rows of one shelf, from the last page up to a cursor.
 type PageBody struct {
 	Nonce, Number uint64
@@ -182,19 +144,13 @@ type PageBody struct {
 func (p PageBody) Size() int { return pageCredit + len(p.Rows) }
 
 // Pack returns its wire form.
-func (p PageBody) Pack() []byte {
-	b := appendNumbers(make([]byte, 0, 32+16*len(p.Rows)), p.Nonce, p.Number, uint64(p.Lane))
-	return appendRows(p.To.pack(b), p.Rows)
-}
+func (p PageBody) Pack() []byte { return packedPage{p, packRows(p.Rows)}.pack() }
 
 // ReadPage is the inverse of Pack. The reports point into the input.
 func ReadPage(body []byte) (PageBody, error) {
-	in := wire.NewReader(body)
-	p := PageBody{in.Uint64(), in.Uint64(), Lane(in.Int()), readCursor(in), readRows(in)}
-	if p.Lane >= Lanes {
-		in.Fail()
-	}
-	return p, in.End()
+	p, err := readPackedPage(body)
+	p.Rows = p.rows.unpack()
+	return p.PageBody, err
 }
 
 // AckBody is all that a follower tells its server. Each makes the earlier ones needless.
@@ -270,7 +226,9 @@ func ReadNames(body []byte) (Names, error) {
 	return n, in.End()
 }
 
-func readNames(in *wire.Reader) (names []Name) {
+func readNames(in *wire.Reader) []Name {
+	ahead := *in
+	names := slices.Grow([]Name(nil), min(len(ahead.Rest())/len(Name{}), SealNames))
 	for in.More() && len(names) < SealNames {
 		var name Name
 		in.Fill(name[:])
@@ -286,12 +244,14 @@ type BodiesBody struct {
 }
 
 // Pack returns its wire form.
-func (b BodiesBody) Pack() []byte { return appendRows(appendFlag(nil, b.Verified), b.Rows) }
+func (b BodiesBody) Pack() []byte {
+	return append(appendFlag(nil, b.Verified), packRows(b.Rows).bytes...)
+}
 
 // ReadBodies is the inverse of Pack. The reports point into the input.
 func ReadBodies(body []byte) (BodiesBody, error) {
 	in := wire.NewReader(body)
-	b := BodiesBody{readFlag(in), readRows(in)}
+	b := BodiesBody{readFlag(in), readPacked(in).unpack()}
 	return b, in.End()
 }
 

@@ -81,6 +81,8 @@ type Plane struct {
 	shares         map[roster.ID]*flow.Bucket // of a tight disk, by holder
 	suspicions     map[roster.ID]*suspicion
 	found          []shelf.Place
+	missing        []Row  // lent to each look at a page or a seal
+	packing        []byte // and to each page that is made
 	oldest         uint64 // the first epoch that is kept
 	statement      Statement
 	// lostAt is when the disk was last found lost or damaged, cutAt when the peer was last cut off, and missedAt when it last raised Missed.

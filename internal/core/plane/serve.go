@@ -246,16 +246,16 @@ func (p *Plane) serveShelf(l *link, lane Lane, at *progress) bool {
 		}
 		page := p.nextPage(l, lane, at)
 		switch {
-		case len(page.Rows) == 0 && l.index == nowhere: // It keeps no cursors.
-		case len(page.Rows) == 0 && p.recent(t.epoch) && l.slot%tidyBeats != 0:
+		case page.rows.n == 0 && l.index == nowhere: // It keeps no cursors.
+		case page.rows.n == 0 && p.recent(t.epoch) && l.slot%tidyBeats != 0:
 			return true
 		default:
 			s.number++
-			s.sent[lane] += uint64(page.Size())
+			s.sent[lane] += uint64(page.size())
 			page.Number = s.number
-			body := page.Pack()
+			body := page.pack()
 			s.room -= len(body)
-			p.send(l, Page, t.epoch, body, len(page.Rows) == 0 && p.recent(t.epoch))
+			p.send(l, Page, t.epoch, body, page.rows.n == 0 && p.recent(t.epoch))
 		}
 		at.said[lane] = at.at[lane]
 	}
@@ -270,12 +270,12 @@ func (p *Plane) isNews(lane Lane, t *table) bool {
 	return lane == FirstLane && t.epoch+1 >= p.now.Epoch
 }
 
-// nextPage moves a lane on, by a full page or to the shelf's end.
-func (p *Plane) nextPage(l *link, lane Lane, at *progress) PageBody {
+// nextPage moves a lane on, by a full page or to the shelf's end. Its rows are lent until the next.
+func (p *Plane) nextPage(l *link, lane Lane, at *progress) packedPage {
 	t, i := at.table, at.at[lane].Rows
-	page := PageBody{Nonce: l.server.nonce, Lane: lane}
+	page := packedPage{PageBody{Nonce: l.server.nonce, Lane: lane}, packedRows{bytes: p.packing[:0]}}
 	wanted := l.way() | wayByLane<<lane
-	for room := l.server.roomFor(p.isNews(lane, t)); i < len(t.rows) && len(page.Rows) < PageRows && room > 0; i++ {
+	for room := l.server.roomFor(p.isNews(lane, t)); i < len(t.rows) && page.rows.n < PageRows && len(page.rows.bytes) < room; i++ {
 		if t.ways[i]&wanted != wanted {
 			continue
 		}
@@ -285,18 +285,18 @@ func (p *Plane) nextPage(l *link, lane Lane, at *progress) PageBody {
 		if marks == 0 || lane != SlowLane && first != (lane == FirstLane) {
 			continue
 		}
-		served := Row{Marks: marks, Name: r.name}
 		if first && i >= at.bodiesFrom && p.recent(t.epoch) {
-			if report, intact := p.report(t, r); intact {
-				served.Report = report
+			p.work -= rowWork
+			if report, intact := p.Shelves.ReadPacked(t.epoch, r.at); intact {
+				page.rows.addBody(marks, report)
+				continue
 			}
 		}
-		page.Rows = append(page.Rows, served)
-		room -= len(served.Name) + len(served.Report.Item) + len(served.Report.Evidence)
+		page.rows.addName(marks, r.name)
 	}
 	p.work -= params.Work(i-at.at[lane].Rows) * skipWork / 4
 	at.at[lane] = t.cursorAt(i)
-	page.To = at.at[lane]
+	page.To, p.packing = at.at[lane], page.rows.bytes
 	return page
 }
 

@@ -59,7 +59,7 @@ func (p *Plane) gather(l *link, s *awaitedSeal) bool {
 		return t != nil
 	}
 	s.lookAt = p.now.Mono + max(params.Tick, (p.now.Mono-s.came)/3)
-	var missing []Row
+	missing := p.missing[:0]
 	ready := true
 	for _, name := range s.Names.Names {
 		if len(missing) == PageRows { // The rest can wait until those have come, since they may not exist.
@@ -77,6 +77,7 @@ func (p *Plane) gather(l *link, s *awaitedSeal) bool {
 			ready = false
 		}
 	}
+	p.missing = missing
 	if len(missing) == 0 {
 		return !ready || p.findRoot(t, s)
 	}

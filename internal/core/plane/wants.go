@@ -103,7 +103,8 @@ func (p *Plane) readBodies(l *link) {
 }
 
 // awaited returns those of some rows that were asked for, with their names.
-func (f *follower) awaited(rows []Row) (kept []Row) {
+func (f *follower) awaited(rows []Row) []Row {
+	kept := rows[:0]
 	for _, r := range rows {
 		if r.HasBody() {
 			r.Name = NameOf(r.Report)
