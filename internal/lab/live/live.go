@@ -170,7 +170,7 @@ type network struct {
 	zero    time.Time
 	shared  bool // with other machines
 	nodes   []*node
-	entries entryCache
+	parsed  caches
 	tasks   *warm.Pool
 }
 
@@ -188,7 +188,7 @@ func newNetwork(ctx context.Context, c *cluster.Cluster, zero time.Time, shared 
 
 func (n *network) connect(peer int) {
 	stamp := func(m history.Item) []byte { return attest(n.cluster, peer, m) }
-	n.nodes[peer] = newNode(n.ctx, n.cluster.API(peer), stamp, &n.entries)
+	n.nodes[peer] = newNode(n.ctx, n.cluster.API(peer), stamp, &n.parsed)
 	n.nodes[peer].peer, n.nodes[peer].host = peer, n.cluster.LiarHost(peer)
 }
 

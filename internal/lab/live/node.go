@@ -26,7 +26,7 @@ type node struct {
 	transport *transport
 	client    *client.Client
 	attest    func(history.Item) []byte
-	entries   *entryCache
+	parsed    *caches
 	received  odometer
 
 	peer int
@@ -34,9 +34,15 @@ type node struct {
 	host *process.Remote
 }
 
-func newNode(ctx context.Context, url string, attest func(history.Item) []byte, entries *entryCache) *node {
+// caches are shared by all the nodes.
+type caches struct {
+	entryCache
+	verdictCache
+}
+
+func newNode(ctx context.Context, url string, attest func(history.Item) []byte, parsed *caches) *node {
 	t := newTransport(ctx, strings.TrimPrefix(url, "http://"))
-	return &node{ctx: ctx, transport: t, client: client.New(url, &http.Client{Transport: t}), attest: attest, entries: entries}
+	return &node{ctx: ctx, transport: t, client: client.New(url, &http.Client{Transport: t}), attest: attest, parsed: parsed}
 }
 
 // attest returns the evidence that a peer's relay shows of a message.
@@ -91,15 +97,15 @@ func (n *node) Changes(cursor string, wait time.Duration) (client.Changes, error
 	if err != nil {
 		return client.Changes{}, err
 	}
-	return n.entries.parseChanges(body)
+	return n.parsed.parseChanges(body)
 }
 
 func (n *node) Certified(cursor string, wait time.Duration) (got client.Certified, err error) {
 	body, err := n.ask(request{method: http.MethodGet, target: "/v1/certified?cursor=" + url.QueryEscape(cursor) + "&wait=" + wait.String()})
-	if err == nil {
-		err = json.Unmarshal(body, &got)
+	if err != nil {
+		return got, err
 	}
-	return got, err
+	return n.parsed.parseCertified(body)
 }
 
 // ask is a short cut past package client, for the calls that are made thousands of times a second.
