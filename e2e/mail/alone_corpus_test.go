@@ -1,4 +1,6 @@
-package judge
+//go:build mail
+
+package mail
 
 import (
 	"fmt"
@@ -11,7 +13,10 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
+	"tallyfold.org/tallyfold/internal/mail/judge"
+	"tallyfold.org/tallyfold/internal/mail/known"
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
 	"tallyfold.org/tallyfold/internal/mail/onsite"
 )
@@ -22,10 +27,10 @@ type arrival struct {
 	spam bool
 }
 
-func readCorpus(t *testing.T) (all []arrival) {
+func readArrivals(t *testing.T) (all []arrival) {
 	dir := os.Getenv("TALLYFOLD_CORPUS")
 	if dir == "" {
-		t.Skip("TALLYFOLD_CORPUS names no folder with SpamAssassin's corpus")
+		t.Fatal("TALLYFOLD_CORPUS names no folder with SpamAssassin's corpus")
 	}
 	seen := map[string]bool{}
 	err := mailbox.Walk(dir, func(stored mailbox.Message) error {
@@ -47,7 +52,7 @@ func readCorpus(t *testing.T) (all []arrival) {
 
 // One lone site gets the whole corpus, each message for one of 100 users. Reports come an hour late. docs/alone.md has the figures.
 func TestACorpusAtALoneSite(t *testing.T) {
-	all := readCorpus(t)
+	all := readArrivals(t)
 	for _, tc := range []struct {
 		name, by           string
 		ofSpam, ofWanted   float64
@@ -59,7 +64,7 @@ func TestACorpusAtALoneSite(t *testing.T) {
 		{"traps get 30% of spam", client.ByTrap, 0.3, 0, 15, 0.5},
 		{"traps get all spam", client.ByTrap, 1, 0, 30, 1},
 	} {
-		j, random := newJudge(t), rand.New(rand.NewPCG(1, 2))
+		j, random := &judge.Judge{Allowed: allow.None(), Senders: &known.File{Senders: known.New()}}, rand.New(rand.NewPCG(1, 2))
 		j.Site, _ = onsite.Open(filepath.Join(t.TempDir(), onsite.ReportsFile), onsite.Rules{}) // There is no such file yet.
 		var due []arrival
 		counts := map[bool]map[string]float64{false: {}, true: {}}
@@ -73,11 +78,10 @@ func TestACorpusAtALoneSite(t *testing.T) {
 				}
 			}
 			a.Recipients = []string{fmt.Sprint("user", random.IntN(100))}
-			f, _ := j.Judge(Alone{}, a.Message, a.at)
+			f, _ := j.Judge(judge.Alone{}, a.Message, a.at)
 			counts[a.spam]["all"]++
 			if f.Score > 0 {
 				counts[a.spam]["scored"]++
-				counts[a.spam][f.Status+" "+j.matchOf(a.Message, f.Fingerprint).Kind]++
 			}
 			if f.Marked() {
 				counts[a.spam]["marked"]++
@@ -87,8 +91,8 @@ func TestACorpusAtALoneSite(t *testing.T) {
 			}
 		}
 		percent := func(spam bool, what string) float64 { return 100 * counts[spam][what] / counts[spam]["all"] }
-		t.Logf("%s: of spam %.1f%% scored and %.1f%% marked; of wanted mail %.2f%% and %.2f%%\n%v\n%v", tc.name,
-			percent(true, "scored"), percent(true, "marked"), percent(false, "scored"), percent(false, "marked"), counts[true], counts[false])
+		t.Logf("%s: of spam %.1f%% scored and %.1f%% marked; of wanted mail %.2f%% and %.2f%%", tc.name,
+			percent(true, "scored"), percent(true, "marked"), percent(false, "scored"), percent(false, "marked"))
 		if percent(true, "scored") < tc.leastSpam || percent(false, "scored") > tc.mostHit {
 			t.Errorf("%s: want at least %v%% of spam, and at most %v%% of wanted mail", tc.name, tc.leastSpam, tc.mostHit)
 		}
