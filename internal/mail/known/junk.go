@@ -64,24 +64,21 @@ func isFolder(kind *regexp.Regexp, name string) bool {
 
 func isJunkFolder(name string) bool { return isFolder(junkFolder, name) || isFolder(trashFolder, name) }
 
-// FiledAsJunk says that a message is in a folder for spam. One for deleted mail is no such thing.
-func FiledAsJunk(m mailbox.Message) bool {
-	return slices.ContainsFunc(m.Folders, func(name string) bool { return isFolder(junkFolder, name) })
-}
+// Filing is what the names of a message's folders say of it.
+type Filing struct{ Junk, Sent, Discarded bool }
 
-// FiledAsSent says that a message is in a folder for the user's own mail.
-func FiledAsSent(m mailbox.Message) bool {
-	return slices.ContainsFunc(m.Folders, sentFolder.MatchString)
-}
-
-// Discarded says that a message is flagged as deleted, or is in a folder for such mail.
-func Discarded(m mailbox.Message) bool {
-	return m.Deleted() || slices.ContainsFunc(m.Folders, func(name string) bool { return isFolder(trashFolder, name) })
+// FilingOf takes a message that is flagged as deleted for discarded too.
+func FilingOf(m mailbox.Message) Filing {
+	labels := m.Labels()
+	in := func(kind *regexp.Regexp) bool {
+		return slices.ContainsFunc(labels, func(name string) bool { return isFolder(kind, name) })
+	}
+	return Filing{Junk: in(junkFolder), Sent: in(sentFolder), Discarded: m.Deleted() || in(trashFolder)}
 }
 
 // Unwanted says that a message is deleted, is filed as junk, or has a field that calls it so.
 func Unwanted(m mailbox.Message) bool {
-	if Discarded(m) || FiledAsJunk(m) {
+	if m.Deleted() || slices.ContainsFunc(m.Folders, isJunkFolder) {
 		return true
 	}
 	var name string

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -50,6 +51,12 @@ func (m Message) Deleted() bool {
 		}
 	}
 	return trashFlag.MatchString(m.Name) || m.tended && says("X-Status")
+}
+
+// Labels returns the message's folders, and those that Gmail's export names in its header.
+func (m Message) Labels() []string {
+	h := readHeader(m.Raw)
+	return slices.Concat(m.Folders, strings.Split(decoded(h.Get("X-Gmail-Labels")), ","))
 }
 
 var (

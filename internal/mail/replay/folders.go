@@ -30,7 +30,8 @@ type Folders struct {
 // filed is a message, with where it was found.
 type filed struct {
 	*Message
-	junk, sent, discarded, wanted bool
+	known.Filing
+	wanted bool
 }
 
 // ReadFolders sorts the mail at some paths by the names of its folders. All that at the junk paths is Junk.
@@ -45,16 +46,16 @@ func ReadFolders(ctx context.Context, paths, junk []string, ours []netip.Prefix,
 	var wanted []*Message
 	for _, m := range found {
 		switch {
-		case m.junk:
+		case m.Junk:
 			f.Junk = append(f.Junk, m.Message)
-		case m.sent:
-			m.Sent = true
+		case m.Filing.Sent:
+			m.Message.Sent = true
 			continue
-		case !m.discarded:
+		case !m.Discarded:
 			f.Inbox = append(f.Inbox, m.Message)
 		}
 		f.Received = append(f.Received, m.Message)
-		if m.wanted && !m.junk {
+		if m.wanted {
 			wanted = append(wanted, m.Message)
 		}
 	}
@@ -88,11 +89,12 @@ func readAll(ctx context.Context, paths, junk []string, ours []netip.Prefix, pro
 			if seen[name] {
 				return nil
 			}
-			m := &filed{junk: i < len(junk)}
+			m := new(filed)
 			found, seen[name] = append(found, m), true
 			parsers.Go(func() error {
-				m.Message, m.junk = Read(stored, ours...), m.junk || known.FiledAsJunk(stored)
-				m.sent, m.discarded, m.wanted = known.FiledAsSent(stored), known.Discarded(stored), !known.Unwanted(stored)
+				m.Message, m.Filing = Read(stored, ours...), known.FilingOf(stored)
+				m.Junk = m.Junk || i < len(junk)
+				m.wanted = !m.Junk && !m.Filing.Sent && !known.Unwanted(stored)
 				return nil
 			})
 			if readBytes += int64(len(stored.Raw)); time.Since(shown) >= 2*time.Second {

@@ -22,7 +22,7 @@ func WantedOrigins(ctx context.Context, paths []string, ours []netip.Prefix, now
 		return nil, err
 	}
 	for _, m := range found {
-		if m.wanted && !m.sent && now.Sub(m.Arrived) < SeedAge {
+		if m.wanted && now.Sub(m.Arrived) < SeedAge {
 			origins = append(origins, fingerprint.Origins(m.told)...)
 		}
 	}
