@@ -6,13 +6,13 @@ package plane
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/samber/lo"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
-	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 )
@@ -31,6 +31,9 @@ type floods struct {
 func newFloods() floods {
 	return floods{drawn: map[roster.ID]time.Duration{}, loud: map[roster.ID]uint64{}}
 }
+
+// flooded says whether the budget has lately been used up.
+func (p *Plane) flooded() bool { return p.now.Mono < p.floods.until }
 
 // allowance names what a holder has sent one committee, or all if that is nowhere.
 type allowance struct {
@@ -87,7 +90,7 @@ func (p *Plane) use(t *table, holder roster.ID, r row) {
 	if r.marks.has(keeper) && kept == p.part()/8 {
 		t.busy++
 	}
-	if r.marks.has(Slow) && p.now.Mono < p.floods.until && p.recent(t.epoch) {
+	if r.marks.has(Slow) && p.flooded() && p.recent(t.epoch) {
 		p.weigh(t, holder, kept)
 	}
 }
@@ -117,29 +120,27 @@ func (p *Plane) price(l *link, lane Lane, marks Marks) float64 {
 	return price
 }
 
-// sealsPerSecond is a sealer's ration of slow reports, which is enough for the asks of one relay at its limit.
-func (p *Plane) sealsPerSecond() float64 {
-	return max(leastSlowSeals, 2*params.MailPerSecond/float64(p.seat.Rules.Layout.Committees()))
-}
-
 // setFloodBudget slows floods with the machine, and to what a tight disk can keep.
 func (p *Plane) setFloodBudget() {
 	f, now := &p.floods, p.now
 	maps.DeleteFunc(f.drawn, func(_ roster.ID, at time.Duration) bool { return at+floodMemory < now.Mono })
-	maps.DeleteFunc(f.loud, func(_ roster.ID, epoch uint64) bool { return epoch+1 < now.Epoch || now.Mono >= f.until })
-	rate, seals := p.keptRate()/max(1, now.Tempo, now.Slowdown), p.sealsPerSecond()
+	maps.DeleteFunc(f.loud, func(_ roster.ID, epoch uint64) bool { return epoch+1 < now.Epoch || !p.flooded() })
+	tempo := max(1, now.Tempo)
+	rate, seals := p.keptRate()/max(tempo, now.Slowdown), 2*p.slowShare()/tempo
 	switch {
 	case 2*len(f.drawn) > p.seat.Rules.Roster.Len(): // It is no flood, but much mail, or an outage's.
-		rate = max(carriedRows, p.slowShare()) / max(1, now.Tempo)
-	case now.Mono < f.until && now.Pressed && !now.Crowded: // It fills the line or the disk, to which a slower tempo gives no relief.
-		rate /= max(1, now.Tempo)
-		seals = min(seals, rate/float64(p.seat.Seats()))
+		rate, seals = max(carriedRows, p.slowShare())/tempo, math.Inf(1)
+	case !p.flooded():
+		seals = math.Inf(1)
+	case now.Pressed && !now.Crowded: // It fills the line or the disk, to which a slower tempo gives no relief.
+		rate /= tempo
+		seals = rate
 	}
 	if _, keeps := p.spareRows(); p.takes(tight) {
 		rate = min(rate, keeps)
 	}
 	f.budget.Resize(now.Mono, rate, max(1, rate))
-	p.sealer.ration.Resize(now.Mono, seals, max(1, 2*seals*sealEvery.Seconds()))
+	p.setRation(seals / float64(p.seat.Seats()))
 }
 
 // charge has the budget pay for a row, or else the lane that brought it owe that.

@@ -184,7 +184,7 @@ func (p *Plane) takeSeat() {
 	}
 	p.turns = flow.NewBucket(1/sealEvery.Seconds(), 1)
 	p.extra = flow.NewBucket(params.ExtraTurns/float64(p.seat.Seats()), params.ExtraTurnBurst)
-	p.sealer.ration = p.newRation(1)
+	p.sealer.ration = ration{all: p.newRation(1), unearned: p.newRation(1), earned: map[roster.ID]int{}}
 	p.retries = flow.NewBucket(p.seat.PlannedMail(), PageRows)
 }
 

@@ -23,8 +23,8 @@ type sealer struct {
 	// urgent says that a client waits for one of those.
 	urgent       bool
 	turns, extra flow.Bucket
-	ration       flow.Bucket // of slow reports
-	seals        []*ownSeal
+	ration
+	seals []*ownSeal
 }
 
 // asked is a report that waits for a seal, with the way that its Ask came.
@@ -35,7 +35,6 @@ type asked struct {
 	from roster.ID
 	at   time.Duration
 	slow bool
-	turn int // among its holder's slow ones
 }
 
 type ownSeal struct {
@@ -50,12 +49,6 @@ type ownSeal struct {
 	mark       store.Mark
 	signatures []rules.Signature
 	heard      map[roster.ID]bool
-}
-
-// newRation returns so many times a sealer's.
-func (p *Plane) newRation(times float64) flow.Bucket {
-	rate := times * p.sealsPerSecond()
-	return flow.NewBucket(rate, 2*rate*sealEvery.Seconds())
 }
 
 // takeAsk verifies one report of a long Ask at once, so that a forger is found before its reports spoil a verification of many.
@@ -112,9 +105,9 @@ func (p *Plane) seal() {
 
 func compareFlags(a, b bool) int { return cmp.Compare(appendFlag(nil, a)[0], appendFlag(nil, b)[0]) }
 
-// rationAsked takes up to a seal's worth of the reports that wait, each once. Holders take turns at the ration of slow ones, and the rest are dropped unverified.
+// rationAsked takes up to a seal's worth of the reports that wait, each once. Slow ones beyond the ration are dropped unverified.
 func (p *Plane) rationAsked() (taken []asked) {
-	seen, turns, waiting := map[Name]bool{}, map[roster.ID]int{}, p.asked[:0]
+	seen, waiting := map[Name]bool{}, p.asked[:0]
 	var slow []asked
 	// Anybody can send a holder's report on a detour, and must not take its receipt by that.
 	slices.SortStableFunc(p.asked, func(a, b asked) int { return compareFlags(a.came.Detoured, b.came.Detoured) })
@@ -135,23 +128,14 @@ func (p *Plane) rationAsked() (taken []asked) {
 			a.slow = p.allowed(t, a.Holder, at, at.of(p.committee)) <= 0
 		}
 		if a.slow {
-			turns[a.Holder]++
-			a.turn = turns[a.Holder]
 			slow = append(slow, a)
 		} else {
 			taken = append(taken, a)
 		}
 	}
-	slices.SortStableFunc(slow, func(a, b asked) int { return cmp.Compare(a.turn, b.turn) })
-	for _, a := range slow {
-		if p.sealer.ration.Tokens(p.now.Mono) >= 1 && p.spendShare(a.Holder) {
-			p.sealer.ration.Spend(p.now.Mono, 1)
-			taken = append(taken, a)
-		}
-	}
 	clear(p.asked[len(waiting):])
 	p.asked = waiting
-	return taken
+	return append(taken, p.rationSlow(slow)...)
 }
 
 // keepAsked verifies reports, so that no forgery spoils a seal, and shares those that are true.
