@@ -67,6 +67,7 @@ def read_node(pid: int) -> Reading | None:
         api = tomllib.loads(Path(command[command.index("--dir") + 1], "node.toml").read_text())["api"]
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{api}/v1/status", timeout=3) as answer:
             status = json.load(answer)
+        status["counters"]["shelved"] = sum(queue["bytes"] for queue in status["queues"] if queue["name"] == "shelves")
         return Reading("liar" if "liar" in command else "ordinary", time.monotonic(), cpu_seconds(pid), status["counters"], status)
     except (OSError, ValueError, KeyError):
         return None
@@ -115,7 +116,7 @@ def describe_kinds(before: dict[int, Reading], after: dict[int, Reading]) -> str
     _, r = rates(before, after, "ordinary", "juror")
     prefix = "received_bytes_"
     kinds = sorted(((rate, name.removeprefix(prefix)) for name, rate in r.items() if name.startswith(prefix)), reverse=True)
-    events = f"{r.get('updates', 0):.1f} updates, {r.get('syncs', 0):.1f} syncs"
+    events = f"{r.get('updates', 0):.1f} updates, {r.get('syncs', 0):.1f} syncs, {r.get('shelved', 0) / 1000:.0f} kB shelved"
     return f"an honest peer, a second: {events}; kB: " + " ".join(f"{name} {rate / 1000:.1f}" for rate, name in kinds if rate >= 500)
 
 
@@ -125,7 +126,7 @@ def describe_summary(s: dict[str, Any]) -> str:
     scored = "score {p50} {p99} {max} s; ".format(**s["score_s"]) if "score_s" in s else ""
     return (
         f"flag {s['flag_s']['p50']} {s['flag_s']['p99']} {s['flag_s']['max']} s; {scored}saved {s['saved_s']['p50']} {s['saved_s']['p99']} s, share {s['saved_share']}; "
-        f"violations {broken or 'none'} ({s['checked']['listed']} listed, {s['checked']['saved']} saved checked); stale {s['stale_share']}; "
+        f"violations {broken or 'none'} ({s['checked']['listed']} listed, {s['checked']['saved']} saved checked); stale {s['stale_share']}; junk {s['junk_listed']}; "
         f"{'loaded' if 'loaded' in s else 'whole run'} {cost['cpu_percent']['mean']}% {cost['rx_kb_s']['mean']} kB/s; {s['rss_mib']['mean']} MiB"
     )
 
