@@ -239,3 +239,24 @@ func TestAFloodInALargeNetworkGivesWayOnAFullMachine(t *testing.T) {
 		}
 	}
 }
+
+// The first fakes come before their holders stand out. Their counts then wait among the loud, which must not make the peer stale.
+func TestTheStartOfAFloodIsNoBacklog(t *testing.T) {
+	const liars, perSecond = 100, 4
+	c, number := newCourt(t, rulestest.New(300), 5), 0
+	for range 30 {
+		for range perSecond {
+			for number++; c.Assign(rulestest.Item(number)).Home != c.Layout.PlaceOf(0).Committee; {
+				number++
+			}
+			c.keep(c.Reports(rulestest.Item(number), liars, 5)...)
+		}
+		c.run(time.Second)
+	}
+	if b := c.prover.Backlog(c.now); b.Items > 0 {
+		t.Errorf("%d items are taken for ordinary ones, and the first has waited for %v", b.Items, b.Longest)
+	}
+	if proved := c.verified / liars; proved > 30*perSecond/3 {
+		t.Errorf("%d of %d fakes were recounted", proved, 30*perSecond)
+	}
+}

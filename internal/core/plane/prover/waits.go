@@ -50,8 +50,9 @@ func dueSince(now role.Moment, w *watch, due plan) time.Duration {
 	return lo.Clamp(now.Mono-now.Wall.Sub(last), w.grownAt-now.Slow(params.Idle), w.grownAt)
 }
 
+// isOrdinary goes by presence too. Few of a flood's items are proved, so its holders have paid for little.
 func (p *Prover) isOrdinary(now role.Moment, payers []roster.ID) bool {
-	return p.ration.Ordinary(now.Mono, p.ration.Price(now.Mono, payers))
+	return p.ration.Ordinary(now.Mono, p.ration.Price(now.Mono, payers)) && !p.flood.standsOut(now, recountMargin, payers...)
 }
 
 // endWaits leaves in front the first that is not over.
