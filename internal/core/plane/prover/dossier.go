@@ -95,18 +95,22 @@ func (d dossier) epochs(from uint64) iter.Seq2[uint64, int] {
 }
 
 // holders returns those that a proof of an epoch may have.
-func (d dossier) holders(countedIn uint64) (holders []holder) {
-	v, places := d.rules, map[roster.ID][]shelf.Place{}
-	for _, at := range slices.Backward(d.places[d.before(v.FirstCounted(countedIn)):d.before(countedIn+1)]) {
+func (d dossier) holders(countedIn uint64) []holder {
+	v, places := d.rules, d.places[d.before(d.rules.FirstCounted(countedIn)):d.before(countedIn+1)]
+	holders, index := make([]holder, 0, len(places)), make(map[roster.ID]int, len(places))
+	for i, at := range slices.Backward(places) {
 		relay := v.RelayOf(at.Holder)
-		if places[relay] == nil {
-			holders = append(holders, holder{relay: relay})
+		if k, seen := index[relay]; seen {
+			holders[k].places = append(holders[k].places, at)
+		} else {
+			index[relay] = len(holders)
+			holders = append(holders, holder{relay: relay, places: slices.Clip(places[i : i+1])})
 		}
-		places[relay] = append(places[relay], at)
 	}
-	kept := holders[:0]
+	// A peer that has left may not know it, so its reports still add to others. But the expelled list nothing by themselves.
+	kept, allHadLeft := holders[:0], true
 	for _, h := range holders {
-		h.places = places[h.relay]
+		oldest := h.places[len(h.places)-1].Epoch
 		dated := h.places[0].Epoch
 		if d.heardIn != 0 {
 			first, found := d.next(&h, countedIn)
@@ -117,11 +121,9 @@ func (d dossier) holders(countedIn uint64) (holders []holder) {
 		}
 		h.fresh = dated+rules.Hold > countedIn
 		h.payer = v.Payer(h.relay, !h.fresh)
-		kept = append(kept, h)
+		kept, allHadLeft = append(kept, h), allHadLeft && v.HadLeft(h.relay, oldest)
 	}
-	// A peer that has left may not know it, so its reports still add to others. But the expelled list nothing by themselves.
-	hadLeft := func(h holder) bool { return v.HadLeft(h.relay, lo.LastOrEmpty(places[h.relay]).Epoch) }
-	if lo.EveryBy(kept, hadLeft) {
+	if allHadLeft {
 		return nil
 	}
 	return kept
@@ -204,7 +206,7 @@ func promote(holders []holder) {
 
 // highest returns the count that the lowest tickets of some holders prove, and as many of those as it takes. It returns 0 if they make no proof.
 func (d dossier) highest(holders []holder, countedIn uint64) (count int, named []holder) {
-	holders = slices.SortedFunc(slices.Values(holders), byTicket)
+	holders = sorted(holders, byTicket)
 	if least, _ := d.rules.Least(countedIn); len(holders) < least || !d.lead(holders, countedIn) {
 		return 0, nil
 	}
@@ -217,6 +219,13 @@ func (d dossier) highest(holders []holder, countedIn uint64) (count int, named [
 	}
 	count, enough := rules.CountOf(d.rules, holders, ticketOf)
 	return count, holders[:enough]
+}
+
+// sorted makes one allocation, where slices.SortedFunc makes one for each doubling.
+func sorted(holders []holder, order func(a, b holder) int) []holder {
+	holders = slices.Clone(holders)
+	slices.SortFunc(holders, order)
+	return holders
 }
 
 func ticketOf(h holder) evidence.Ticket { return h.ticket }

@@ -146,7 +146,7 @@ func (p *Prover) offerOf(w *watch, next plan) wire.Message {
 	o := rules.Offer{Entry: v.EntryAt(counted, oldest, juryEpoch), Holders: w.offer.payers}
 	inTime := juryEpoch <= next.CountedIn+rules.Window // A late entry depends on the dates of its reports, so there is no choice.
 	if inTime && w.tries%2 == 0 && len(next.all) > p.seat.Sizes().Need {
-		all := slices.SortedFunc(slices.Values(next.all), byTicket)
+		all := sorted(next.all, byTicket)
 		o.Choice, o.Holders = true, payersOf(all[:min(len(all), rules.MaxChoice)])
 		slices.Sort(o.Holders)
 	}

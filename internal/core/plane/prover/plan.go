@@ -6,7 +6,6 @@ package prover
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/samber/lo"
 
@@ -86,7 +85,7 @@ func (p *Prover) fewest(d dossier, all []holder, countedIn uint64) []holder {
 	if least > sizes.Need && least == sizes.Sample { // The count rests on the tickets.
 		order = byTicket
 	}
-	if holders := slices.SortedFunc(slices.Values(all), order); len(holders) >= least && d.lead(holders, countedIn) {
+	if holders := sorted(all, order); len(holders) >= least && d.lead(holders, countedIn) {
 		return holders[:least]
 	}
 	return nil
