@@ -79,7 +79,7 @@ func (p *Plane) session(l *link, nonce, number, step uint64) *follower {
 	return f
 }
 
-func (p *Plane) takePage(l *link, epoch uint64, body packedPage) {
+func (p *Plane) takePage(l *link, epoch uint64, body PackedPage) {
 	f := p.session(l, body.Nonce, body.Number, 1)
 	if f == nil {
 		return
@@ -88,8 +88,8 @@ func (p *Plane) takePage(l *link, epoch uint64, body packedPage) {
 		p.shun(l)
 		return
 	}
-	f.got[body.Lane] += body.size()
-	f.pages[body.Lane] = append(f.pages[body.Lane], &page{epoch: epoch, to: body.To, size: body.size(), rows: body.rows, came: p.now.Mono})
+	f.got[body.Lane] += body.Size()
+	f.pages[body.Lane] = append(f.pages[body.Lane], &page{epoch: epoch, to: body.To, size: body.Size(), rows: body.rows, came: p.now.Mono})
 }
 
 func (p *Plane) takeLevel(l *link, body LevelBody) {

@@ -144,11 +144,11 @@ type PageBody struct {
 func (p PageBody) Size() int { return pageCredit + len(p.Rows) }
 
 // Pack returns its wire form.
-func (p PageBody) Pack() []byte { return packedPage{p, packRows(p.Rows)}.pack() }
+func (p PageBody) Pack() []byte { return PackedPage{p, packRows(p.Rows)}.Pack() }
 
 // ReadPage is the inverse of Pack. The reports point into the input.
 func ReadPage(body []byte) (PageBody, error) {
-	p, err := readPackedPage(body)
+	p, err := ReadPackedPage(body)
 	p.Rows = p.rows.unpack()
 	return p.PageBody, err
 }

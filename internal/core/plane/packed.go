@@ -92,22 +92,25 @@ func (p packedRows) all(yield func(Row) bool) {
 
 func (p packedRows) unpack() []Row { return slices.AppendSeq(slices.Grow([]Row(nil), p.n), p.all) }
 
-// packedPage is a PageBody whose rows are not in Rows.
-type packedPage struct {
+// PackedPage is a PageBody whose rows are not in Rows.
+type PackedPage struct {
 	PageBody
 	rows packedRows
 }
 
-func (p packedPage) size() int { return pageCredit + p.rows.n }
+// Size is the credit that the page takes.
+func (p PackedPage) Size() int { return pageCredit + p.rows.n }
 
-func (p packedPage) pack() []byte {
+// Pack returns its wire form.
+func (p PackedPage) Pack() []byte {
 	b := appendNumbers(make([]byte, 0, 32+len(p.rows.bytes)), p.Nonce, p.Number, uint64(p.Lane))
 	return append(p.To.pack(b), p.rows.bytes...)
 }
 
-func readPackedPage(body []byte) (packedPage, error) {
+// ReadPackedPage is the inverse of Pack. The rows point into the input.
+func ReadPackedPage(body []byte) (PackedPage, error) {
 	in := wire.NewReader(body)
-	p := packedPage{PageBody{Nonce: in.Uint64(), Number: in.Uint64(), Lane: Lane(in.Int()), To: readCursor(in)}, readPacked(in)}
+	p := PackedPage{PageBody{Nonce: in.Uint64(), Number: in.Uint64(), Lane: Lane(in.Int()), To: readCursor(in)}, readPacked(in)}
 	if p.Lane >= Lanes {
 		in.Fail()
 	}

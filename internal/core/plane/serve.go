@@ -251,9 +251,9 @@ func (p *Plane) serveShelf(l *link, lane Lane, at *progress) bool {
 			return true
 		default:
 			s.number++
-			s.sent[lane] += uint64(page.size())
+			s.sent[lane] += uint64(page.Size())
 			page.Number = s.number
-			body := page.pack()
+			body := page.Pack()
 			s.room -= len(body)
 			p.send(l, Page, t.epoch, body, page.rows.n == 0 && p.recent(t.epoch))
 		}
@@ -271,9 +271,9 @@ func (p *Plane) isNews(lane Lane, t *table) bool {
 }
 
 // nextPage moves a lane on, by a full page or to the shelf's end. Its rows are lent until the next.
-func (p *Plane) nextPage(l *link, lane Lane, at *progress) packedPage {
+func (p *Plane) nextPage(l *link, lane Lane, at *progress) PackedPage {
 	t, i := at.table, at.at[lane].Rows
-	page := packedPage{PageBody{Nonce: l.server.nonce, Lane: lane}, packedRows{bytes: p.packing[:0]}}
+	page := PackedPage{PageBody{Nonce: l.server.nonce, Lane: lane}, packedRows{bytes: p.packing[:0]}}
 	wanted := l.way() | wayByLane<<lane
 	for room := l.server.roomFor(p.isNews(lane, t)); i < len(t.rows) && page.rows.n < PageRows && len(page.rows.bytes) < room; i++ {
 		if t.ways[i]&wanted != wanted {

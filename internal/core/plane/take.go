@@ -47,7 +47,7 @@ func (p *Plane) takeFromLink(l *link, m wire.Message) (honest bool) {
 	case Want:
 		return taking(m.Body, ReadNames, func(n Names) { p.takeWant(l, m.Epoch, n) })
 	case Page:
-		return taking(slices.Clone(m.Body), readPackedPage, func(page packedPage) { p.takePage(l, m.Epoch, page) })
+		return taking(slices.Clone(m.Body), ReadPackedPage, func(page PackedPage) { p.takePage(l, m.Epoch, page) })
 	case Bodies:
 		return taking(slices.Clone(m.Body), ReadBodies, func(b BodiesBody) { p.takeBodies(l, m.Epoch, b) })
 	case Level:

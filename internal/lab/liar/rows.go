@@ -87,6 +87,9 @@ func (l *Liar) sift(p *plot, rows []plane.Row, swallow func(*plane.Row)) (change
 
 // hearPage takes the marks off what is swallowed. The core then ignores it, and its server sees a healthy follower.
 func (l *Liar) hearPage(p *plot, _ roster.ID, m *wire.Message) bool {
+	if page, _ := plane.ReadPackedPage(m.Body); page.Lane == plane.KeptLane { // Cores send only names there.
+		return true
+	}
 	if page, err := plane.ReadPage(m.Body); err == nil && l.sift(p, page.Rows, func(r *plane.Row) { r.Marks = 0 }) {
 		m.Body = page.Pack()
 	}
@@ -107,9 +110,12 @@ func (l *Liar) sayBodies(_ roster.ID, m *wire.Message) bool {
 	return !l.Does(trace.Tease) && !l.Does(trace.Drop) && !l.isTainted(*m)
 }
 
-func (l *Liar) editsRows() bool {
+// editsRows says whether an attack may change or withhold any row, and editsNames whether it may one that is only named.
+func (l *Liar) editsRows() bool { return l.Does(trace.Bury) || l.editsNames() }
+
+func (l *Liar) editsNames() bool {
 	attacks := []string{
-		trace.Bury, trace.Deflate, trace.Vouch, trace.Drop, trace.Snub, trace.Equivocate,
+		trace.Deflate, trace.Vouch, trace.Drop, trace.Snub, trace.Equivocate,
 		trace.Smuggle, trace.Muffle, trace.Tease, trace.Repeat, trace.Twins,
 	}
 	return slices.ContainsFunc(attacks, l.Does)

@@ -67,7 +67,9 @@ func (l *Liar) tapSaid(to roster.ID, m wire.Message) bool {
 }
 
 func (l *Liar) flushTaps() {
+	sparesNames := !l.editsNames()
 	for _, id := range slices.Sorted(maps.Keys(l.splices)) {
+		l.splices[id].SparesNames = sparesNames
 		for _, m := range l.splices[id].Flush() {
 			l.forge(m, id)
 		}

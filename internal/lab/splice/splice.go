@@ -25,6 +25,8 @@ const (
 type Splice struct {
 	// Edit, if set, may change a row of the core's pages, and says whether it stays.
 	Edit func(*plane.Row) bool
+	// SparesNames says that Edit leaves a row alone unless it has a body. The kept lane's pages then need no unpacking.
+	SparesNames bool
 	// Wary has it call no forged row verified, even if it is asked to.
 	Wary bool
 
@@ -198,16 +200,22 @@ func (s *Splice) renumber(m *wire.Message) bool {
 		}
 		return true
 	}
-	page, err := plane.ReadPage(m.Body)
-	if err != nil || page.Nonce != s.nonce {
+	packed, err := plane.ReadPackedPage(m.Body)
+	if err != nil || packed.Nonce != s.nonce {
 		return true
 	}
-	if s.sent[page.Lane] >= s.credit[page.Lane] {
+	if s.sent[packed.Lane] >= s.credit[packed.Lane] {
 		return false
 	}
+	if s.Edit == nil || s.SparesNames && packed.Lane == plane.KeptLane {
+		packed.Number = s.count(packed.Lane, packed.Size())
+		m.Body = packed.Pack()
+		return true
+	}
+	page, _ := plane.ReadPage(m.Body)
 	kept := page.Rows[:0]
 	for _, row := range page.Rows {
-		if s.Edit == nil || s.Edit(&row) {
+		if s.Edit(&row) {
 			kept = append(kept, row)
 		} else {
 			s.withheld[page.Lane]++
@@ -219,8 +227,13 @@ func (s *Splice) renumber(m *wire.Message) bool {
 }
 
 func (s *Splice) pack(page plane.PageBody) []byte {
-	s.number++
-	s.sent[page.Lane] += uint64(page.Size())
-	page.Nonce, page.Number = s.nonce, s.number
+	page.Nonce, page.Number = s.nonce, s.count(page.Lane, page.Size())
 	return page.Pack()
+}
+
+// count takes a page's credit, and returns its number.
+func (s *Splice) count(lane plane.Lane, size int) uint64 {
+	s.number++
+	s.sent[lane] += uint64(size)
+	return s.number
 }
