@@ -13,6 +13,7 @@ import (
 	"github.com/samber/lo"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 )
@@ -34,6 +35,8 @@ func newFloods() floods {
 
 // flooded says whether the budget has lately been used up.
 func (p *Plane) flooded() bool { return p.now.Mono < p.floods.until }
+
+func (p *Plane) isLoud(holder roster.ID) bool { return lo.HasKey(p.floods.loud, holder) }
 
 // allowance names what a holder has sent one committee, or all if that is nowhere.
 type allowance struct {
@@ -62,7 +65,7 @@ func (p *Plane) allowances(t *table) (all, each int) {
 
 // allowed returns how many more such reports are within their holder's allowances. It is negative for one that is beyond them.
 func (p *Plane) allowed(t *table, holder roster.ID, at places, marks Marks) int {
-	if _, loud := p.floods.loud[holder]; loud && p.recent(t.epoch) {
+	if p.isLoud(holder) && p.recent(t.epoch) {
 		return -1
 	}
 	all, each := p.allowances(t)
@@ -105,15 +108,26 @@ func (p *Plane) weigh(t *table, holder roster.ID, kept int) {
 	}
 }
 
+// relayRate is the most reports a second that there is room for from one relay. Once several need more than their allowances, that follows the plan.
+func (p *Plane) relayRate() float64 {
+	if len(p.floods.drawn) <= 1 {
+		return params.MailPerSecond
+	}
+	return float64(min(params.MailPerSecond, largestRelay*p.seat.Sizes().PlannedMail))
+}
+
+// carriedRate is how many slow rows a second a peer carries.
+func (p *Plane) carriedRate() float64 { return p.relayRate() * 3 / 2 }
+
 // slowShare is this committee's part of slowRows.
 func (p *Plane) slowShare() float64 { return slowRows / float64(p.seat.Rules.Layout.Committees()) }
 
 // keptRate is the budget of a flood, in rows a second that this peer keeps. In no network is that more than one relay could need.
-func (p *Plane) keptRate() float64 { return lo.Clamp(p.slowShare(), leastSlowRows, carriedRows) }
+func (p *Plane) keptRate() float64 { return min(max(p.slowShare(), leastSlowRows), p.carriedRate()) }
 
 // price is that of a row beyond its holder's allowance. If it adds nothing that this peer keeps, a lone large relay's mates must be able to pay for all of its mail.
 func (p *Plane) price(l *link, lane Lane, marks Marks) float64 {
-	price := lo.Ternary(marks.has(keeper), 1, p.keptRate()/carriedRows)
+	price := lo.Ternary(marks.has(keeper), 1, p.keptRate()/p.carriedRate())
 	if lane == FirstLane && !l.mate { // Liars can give each carrier an allowance's worth.
 		return min(price, dutyPrice)
 	}
@@ -125,22 +139,22 @@ func (p *Plane) setFloodBudget() {
 	f, now := &p.floods, p.now
 	maps.DeleteFunc(f.drawn, func(_ roster.ID, at time.Duration) bool { return at+floodMemory < now.Mono })
 	maps.DeleteFunc(f.loud, func(_ roster.ID, epoch uint64) bool { return epoch+1 < now.Epoch || !p.flooded() })
-	tempo := max(1, now.Tempo)
-	rate, seals := p.keptRate()/max(tempo, now.Slowdown), 2*p.slowShare()/tempo
+	tempo, seats := max(1, now.Tempo), float64(p.seat.Seats())
+	rate, seals := p.keptRate()/max(tempo, now.Slowdown), min(2*p.slowShare()/seats, p.relayRate()/2)/tempo
 	switch {
 	case 2*len(f.drawn) > p.seat.Rules.Roster.Len(): // It is no flood, but much mail, or an outage's.
-		rate, seals = max(carriedRows, p.slowShare())/tempo, math.Inf(1)
+		rate, seals = max(p.carriedRate(), p.slowShare())/tempo, math.Inf(1)
 	case !p.flooded():
 		seals = math.Inf(1)
 	case now.Pressed && !now.Crowded: // It fills the line or the disk, to which a slower tempo gives no relief.
 		rate /= tempo
-		seals = rate
+		seals = rate / seats
 	}
 	if _, keeps := p.spareRows(); p.takes(tight) {
 		rate = min(rate, keeps)
 	}
 	f.budget.Resize(now.Mono, rate, max(1, rate))
-	p.setRation(seals / float64(p.seat.Seats()))
+	p.setRation(seals)
 }
 
 // charge has the budget pay for a row, or else the lane that brought it owe that.

@@ -78,8 +78,8 @@ const (
 	// slowRows is how many slow rows a second all committees together keep. Each keeps at least leastSlowRows.
 	slowRows      = 16000
 	leastSlowRows = 200
-	// carriedRows is how many a peer carries, so that one relay can send all that a node accepts.
-	carriedRows = params.MailPerSecond * 3 / 2
+	// largestRelay is how many times the planned mail one relay has room for. By default that is all that a node accepts.
+	largestRelay = 75
 	// dutyPrice is what a row costs that an honest link may have to bring, ahead of quiet holders' rows.
 	dutyPrice = 1.0 / 4
 	// mostOwed is the debt at which one of the first two lanes waits.

@@ -78,6 +78,6 @@ func (p *Plane) rationSlow(slow []asked) (taken []asked) {
 // hasQuietHolders says whether most of an item's other holders are not loud.
 func (p *Plane) hasQuietHolders(a asked) bool {
 	p.found = slices.DeleteFunc(p.Shelves.Find(a.Item, p.found[:0]), func(at shelf.Place) bool { return at.Holder == a.Holder })
-	loud := lo.CountBy(p.found, func(at shelf.Place) bool { return lo.HasKey(p.floods.loud, at.Holder) })
+	loud := lo.CountBy(p.found, func(at shelf.Place) bool { return p.isLoud(at.Holder) })
 	return 2*loud < len(p.found)
 }

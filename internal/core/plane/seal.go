@@ -59,7 +59,7 @@ func (p *Plane) takeAsk(from roster.ID, m wire.Message) (work params.Work, hones
 	}
 	m.Body = nil
 	v := p.seat.Rules
-	if len(ask.Reports) >= params.AlwaysSpotted {
+	if len(ask.Reports) >= params.AlwaysSpotted && !p.isLoud(m.Origin) { // A loud holder's are rationed first.
 		spotted := ask.Reports[p.Random.IntN(len(ask.Reports))]
 		if truths, work := p.Truths([]evidence.Report{spotted}); !truths[0] && p.mayBeTrue(spotted) {
 			return work, false
