@@ -21,24 +21,35 @@ func (l *line) has(key uint64) bool { return l.numbers[key] != 0 }
 // call lets so many more come in.
 func (l *line) call(reports float64) { l.called = min(l.called+reports, float64(l.last)) }
 
-// join says whether some keys' turn has come, on average. They then leave the line.
-func (l *line) join(keys []uint64, open bool) (admitted bool) {
+// spared is the number of what has been taken out of a refused batch, and waits only for the rest of that.
+const spared = -1
+
+// join numbers those of a batch that are new, and says whether its turn has come, on average. None has while the line is not open.
+func (l *line) join(keys []uint64, open bool) bool {
 	if l.numbers == nil || len(l.numbers) >= params.RefusalsRemembered {
 		*l = line{numbers: map[uint64]int{}}
 	}
-	sum := 0
+	ahead := 0.0
 	for _, key := range keys {
 		if !l.has(key) {
 			l.last++
 			l.numbers[key] = l.last
 		}
-		sum += l.numbers[key]
+		if l.numbers[key] != spared {
+			ahead += float64(l.numbers[key]) - l.called - lineSlack
+		}
 	}
-	if !open || float64(sum) > (l.called+lineSlack)*float64(len(keys)) {
-		return false
+	return len(keys) == 0 || open && ahead <= 0
+}
+
+func (l *line) spare(keys []uint64) {
+	for _, key := range keys {
+		l.numbers[key] = spared
 	}
+}
+
+func (l *line) leave(keys []uint64) {
 	for _, key := range keys {
 		delete(l.numbers, key)
 	}
-	return true
 }

@@ -20,10 +20,14 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
+// fullBurst is how far ahead of its receipts a full machine takes mail.
+const fullBurst = params.MailBurst / 2
+
 type room struct {
 	// pace is how many reports a second the peer takes, or 0 if it has not lately been backed up.
-	pace     float64
-	backedUp bool
+	pace float64
+	// It is paused while it is backed up, and while what it has let in at its pace is slow to leave, or to be listed.
+	backedUp, paused bool
 	// overfull says that the machines have not kept up even at the slowest tempo, and have yet to list what they took.
 	overfull bool
 	// adoptedAt is when the plane began to count under its version.
@@ -46,7 +50,8 @@ func (p *Peer) Screen(now clock.Time, batch []evidence.Item, waiting int) error 
 	p.advance(now)
 	r, shut := &p.room, p.stuffed() || p.owesFirst()
 	p.earn(waiting)
-	if !shut && r.pace == 0 {
+	free := !shut && r.pace == 0
+	if free && now.Mono >= r.refusedUntil {
 		r.line, r.backlog = line{}, nil
 		return nil
 	}
@@ -57,9 +62,11 @@ func (p *Peer) Screen(now clock.Time, batch []evidence.Item, waiting int) error 
 	if !p.isLight(len(news)) || shut {
 		light, heavy = nil, lacked
 	}
-	if len(heavy) > 0 && !r.line.join(pick(keys, heavy), !shut) {
+	if !r.line.join(pick(keys, heavy), !shut && !r.paused) && !free {
+		r.line.spare(pick(keys, light))
 		return p.refuse(len(batch), light)
 	}
+	r.line.leave(keys)
 	r.backlog = lo.Keyify(pick(keys, again))
 	return nil
 }
@@ -119,18 +126,26 @@ func (p *Peer) earn(waiting int) {
 	switch {
 	case r.backedUp:
 		r.pace = max(planned, r.fastest/2)
-	case r.pace > params.TopPace || !p.now.Connected || p.now.Mono >= r.refusedUntil || float64(len(r.line.numbers)) <= min(r.savedLately, params.MailPerSecond): // All that the relay keeps can be in time.
+	case r.pace > params.TopPace || !p.now.Connected || r.hasCaughtUp(p.now.Mono) && !p.lags():
 		r.pace = 0
 	case r.pace > 0:
 		r.pace = max(params.LeastPaceShare*planned, r.pace*math.Pow(p.paceGrowth(), passed))
 	}
+	r.paused = r.backedUp || r.pace > 0 && (p.lags() || float64(waiting+p.plane.Unsent()) > r.pace*params.RelayTurn.Seconds())
 	r.line.call(p.pace() * passed)
 }
 
+// hasCaughtUp says whether all that the relay keeps can be in time.
+func (r *room) hasCaughtUp(now time.Duration) bool {
+	return now >= r.refusedUntil || float64(len(r.line.numbers)) <= min(r.savedLately, params.MailPerSecond)
+}
+
+func (p *Peer) lags() bool { return p.counted.seated() && p.counted.prover.Lags() }
+
 // pace returns how many reports a second the peer takes, beside light mail.
 func (p *Peer) pace() float64 {
-	if p.room.backedUp {
-		return params.LeastPaceShare * float64(p.counted.rules.Roster.Sizes.PlannedMail)
+	if p.room.paused {
+		return 0
 	}
 	return cmp.Or(p.room.pace, params.TopPace)
 }
@@ -138,9 +153,11 @@ func (p *Peer) pace() float64 {
 // paceGrowth returns by how much the pace changes in a second. A peer that has little room learns only some ten seconds later that it was too high.
 func (p *Peer) paceGrowth() float64 {
 	switch {
-	case p.isStrained() || p.now.Tempo > params.CopingTempo || p.counted.seated() && p.counted.prover.Lags():
+	case p.room.paused:
+		return 1
+	case p.isStrained() || p.now.Tempo > params.CopingTempo:
 		return 0.9
-	case p.now.Pressed || p.now.Crowded:
+	case p.now.Tempo > 1:
 		return 1.05
 	}
 	return 1.25
@@ -158,7 +175,7 @@ func (p *Peer) isBackedUp(unsaved int) bool {
 	if !restarted && float64(unsaved) > params.TopPace*params.LongestBatch(epoch).Seconds() {
 		return true
 	}
-	if p.counted.seated() && p.counted.prover.Outruns(p.metronome.Late > params.MaxTempo*params.LateStep) {
+	if p.counted.seated() && p.counted.prover.Outruns() {
 		return true
 	}
 	if p.recovers() {
@@ -168,6 +185,9 @@ func (p *Peer) isBackedUp(unsaved int) bool {
 		return true
 	}
 	if !p.now.Crowded && float64(p.plane.Unsent()) > max(plane.PageRows, p.room.savedLately) { // Its lines are the limit.
+		return true
+	}
+	if p.now.Crowded && p.now.Pressed && float64(unsaved) > fullBurst+p.room.savedLately { // Its prover has yet to see those.
 		return true
 	}
 	late, _ := p.plane.Late(plane.SealLife)

@@ -181,10 +181,10 @@ func (p *Plane) serveLinks() {
 	}
 }
 
-// measureRoom keeps most of a pressed peer's link for new reports. A backlog would otherwise fill the lines, and narrow every window.
+// measureRoom keeps most of a link for new reports, while lines are the limit. A backlog would otherwise fill the lines, and narrow every window.
 func (p *Plane) measureRoom(l *link) {
 	free, reserved := p.Links.Room(l.id)
-	l.server.room, l.server.reserved = free, lo.Ternary(p.now.Pressed, reserved, 0)
+	l.server.room, l.server.reserved = free, lo.Ternary(p.now.Pressed && !p.now.Crowded, reserved, 0)
 }
 
 func (s *server) roomFor(news bool) int { return s.room - lo.Ternary(news, 0, s.reserved) }

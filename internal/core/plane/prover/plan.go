@@ -73,7 +73,7 @@ func (p *Prover) planFor(now role.Moment, d dossier, countedIn uint64) (next pla
 	}
 	next.Count, next.named = d.highest(next.all, countedIn)
 	next.crosses = p.reported(d.item, listed, countedIn) && !p.reported(d.item, next.Count, countedIn)
-	thrift := now.Tempo > 1 || next.late
+	thrift := next.late || now.Pressed || countedIn < p.exactFrom // What pressure has put off would otherwise all come at its end.
 	return next, next.Count > listed && (next.crosses || !thrift || !p.willDo(listed, next.Count))
 }
 

@@ -62,6 +62,9 @@ type Prover struct {
 	lateness flow.Bucket
 	flood    flood
 
+	// exactFrom is the last epoch in which the peer was pressed. For earlier ones a count within a fifth will do.
+	exactFrom uint64
+
 	widths []role.Width // by jury
 	now    role.Moment  // of the last tick
 }
@@ -235,6 +238,9 @@ func (p *Prover) Resend(now role.Moment) {
 func (p *Prover) Tick(now role.Moment, juries func(epoch uint64) []*rules.Jury) (out []wire.Message) {
 	p.fadeOwn(now.Mono - p.now.Mono)
 	p.now = now
+	if now.Pressed {
+		p.exactFrom = now.Epoch
+	}
 	p.endWaits(now)
 	p.flood.tick(now)
 	if !now.Connected {
