@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"tallyfold.org/tallyfold/client"
 )
@@ -68,12 +69,12 @@ func MessageID(value string) []byte {
 	return memberOf("message-id", id)
 }
 
-// Author stands for an address, or is nil.
-func Author(address string) []byte {
-	if address == "" {
-		return nil
+// Author returns what stands for a message's author, and for all that author's mail of one day. Without one, both are nil.
+func Author(m client.Message, day time.Time) (author, mailing []byte) {
+	if m.From == "" {
+		return nil, nil
 	}
-	return memberOf("author", address)
+	return memberOf("author", m.From), memberOf("mailing", m.From, day.UTC().Format(time.DateOnly))
 }
 
 func memberOf(fields ...string) []byte {

@@ -14,7 +14,8 @@ func (j *Judge) plans(m client.Message, now time.Time) (Plan, SpamPlan) {
 	familiar := m.Aligned && j.Senders.Familiar(authorsDomain(m), now)
 	spam := SpamPlanFor(j.withoutSharedNetwork(m), familiar, &j.Stock)
 	// Each issue of a newsletter has traits of the last. Anybody can forge an address, so reports of spam still count.
-	if j.Stock.Regulars.Met(fingerprint.Author(m.From), now) {
+	// An author's first day is not spared, or a campaign's first copy would spare the rest.
+	if author, mailing := fingerprint.Author(m, now); j.Stock.Regulars.Has(author) && !j.Stock.Regulars.Has(mailing) {
 		m.Traits = nil
 	}
 	return PlanFor(m, familiar, &j.Stock), spam
@@ -38,5 +39,9 @@ func (j *Judge) learn(m client.Message, plan Plan, f client.Finding, now time.Ti
 	} else {
 		j.Stock.Origins.Renew(fingerprint.Origins(m), now)
 	}
-	j.Stock.Regulars.Meet(fingerprint.Author(m.From), now)
+	author, mailing := fingerprint.Author(m, now)
+	if j.Stock.Regulars.Has(author) {
+		mailing = nil
+	}
+	j.Stock.Regulars.Add([]client.Hex{mailing, author}, now)
 }

@@ -124,7 +124,7 @@ func TestASeedLastsForAsLongAsItsMailComes(t *testing.T) {
 func TestARegularsNextIssueGetsNoHintFromDeliveries(t *testing.T) {
 	issue := func(from, words string) client.Message {
 		m := message(other+"\n"+offer+words, "")
-		m.From = from
+		m.From, m.Subject, _ = strings.Cut(from, " ")
 		return m
 	}
 	j, morning := newJudge(t), time.Now().Truncate(24*time.Hour)
@@ -137,8 +137,10 @@ func TestARegularsNextIssueGetsNoHintFromDeliveries(t *testing.T) {
 		want        string
 	}{
 		{counted, 1, "news@club.example", "third", client.Related},
+		{counted, 1, "news@club.example Another subject", "third", client.Related},
 		{counted, 2, "late@club.example", "third", client.Related},
 		{counted, 25, "news@club.example", "third", client.NotPopular},
+		{counted, 26, "news@club.example", "fourth", client.NotPopular},
 		{counted, 25, "late@club.example", "third", client.Related},
 		{counted, 25, "news@club.example", "second", client.Popular},
 		{reported, 25, "news@club.example", "third", client.Suspect},

@@ -6,7 +6,7 @@ import (
 )
 
 func (s *Stock) files() map[string]*Set {
-	return map[string]*Set{"stock.v1": &s.Set, "origins.v1": &s.Origins.Set, "sent.v1": &s.Sent, "regulars.v1": &s.Regulars.Set}
+	return map[string]*Set{"stock.v1": &s.Set, "origins.v1": &s.Origins.Set, "sent.v1": &s.Sent, "regulars.v1": &s.Regulars}
 }
 
 // Open reads all that it can of what was kept in a folder. It must come before any other use.

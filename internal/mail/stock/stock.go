@@ -37,8 +37,8 @@ type Stock struct {
 	Origins Origins
 	// Sent has the Message-IDs of the site's own mail, by which a true answer is told from a forged one.
 	Sent Set
-	// Regulars has the authors whose mail has come unscored on an earlier day.
-	Regulars Regulars
+	// Regulars has the authors whose mail has come unscored, and the first day of each.
+	Regulars Set
 
 	dir string
 }

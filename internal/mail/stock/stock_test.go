@@ -76,12 +76,11 @@ func TestEverySetOutlastsARestartAndABrokenOneCostsNoOther(t *testing.T) {
 	}
 	before.Origins.Add(member, start)
 	before.Sent.Add(member, start)
-	before.Regulars.Meet(member[0], start)
-	before.Regulars.Meet(nil, start.AddDate(0, 0, 1))
+	before.Regulars.Add(member, start)
 	if err := errors.Join(before.Flush(), os.WriteFile(filepath.Join(dir, "stock.v1"), []byte("cut"), 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	if err := after.Open(dir); err == nil || !after.Origins.Seeded() || !after.Sent.Has(member[0]) || !after.Regulars.Met(member[0], start) {
+	if err := after.Open(dir); err == nil || !after.Origins.Seeded() || !after.Sent.Has(member[0]) || !after.Regulars.Has(member[0]) {
 		t.Errorf("a set is lost, or the broken one went unnoticed (%v)", err)
 	}
 }
