@@ -76,7 +76,7 @@ Nearly all were one sender's next issue, or the next version of a patch: each co
 
 On the later mail that rule takes the hits from 1.320, 0.021 to 0, 0.015, and the catch from 8.9, 9.0 to 8.4, 7.2. With all spam reported it costs nothing.
 **It does nothing within an author's first day.** With all of sa squeezed into one day, as the test through Postfix has it, 1.54 of wanted mail gets a hint. So I also spared an address that had come that day with another subject, which gave 0.14, for 11.6 of spam in place of 12.1.
-On sa and modern in their own time that changed almost nothing. But on the third collection, whose spammers keep their address and change their subject, deliveries caught 29.4 in place of 71.1, and hit as much wanted mail. It was [taken out again](trials/spare-another-subject.patch). Here the third collection did decide a rule.
+On sa and modern in their own time that changed almost nothing. But on the third collection, whose spammers keep their address and change their subject, deliveries caught 29.4 in place of 71.1, and hit as much wanted mail. An older test of hints through Postfix failed too. It was [taken out again](trials/spare-another-subject.patch). Here the third collection did decide a rule.
 
 A real newsletter reaches many relays at once, and still gets a hint at each that has not had it before.
 
