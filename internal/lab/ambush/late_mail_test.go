@@ -254,6 +254,18 @@ func TestLateMailCountsInItsOwnEpochsWithoutAWindow(t *testing.T) {
 	}
 }
 
+// Most of one committee is cut off, and holds the campaign itself. Its mail is confirmed, though it need not be saved before the heal.
+func TestMailOfACommitteeThatIsCutOffForLongIsListed(t *testing.T) {
+	w := newTown(t, 18, 6*time.Second, withAnHour, func(s *roster.Sizes) { s.CommitteeSize = 6 })
+	item, side := w.item(evidence.Stamp, 0), w.Layout.Members(0)[:5]
+	w.setApart(side...)
+	w.run(2 * w.Genesis.Epoch)
+	w.deliver(item, side...)
+	w.run(80 * w.Genesis.Epoch)
+	w.setApart()
+	w.wantListed(item, w.others(1, side)[0], len(side))
+}
+
 // Most of one committee is cut off with four holders, for longer than jurors remember what they have listed.
 func TestMailThatIsSavedOnTheSmallSideOfALongCutIsListed(t *testing.T) {
 	w := newTown(t, 18, 6*time.Second, withAnHour, func(s *roster.Sizes) { s.CommitteeSize = 6 })
