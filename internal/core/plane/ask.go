@@ -140,8 +140,8 @@ func (p *Plane) sendAsks() {
 			p.rest(a)
 			continue
 		}
-		if p.now.Mono < a.began+leaving && p.keepersFail(report.Item) {
-			a.due = a.began + leaving
+		if p.now.Mono < a.began+leaving && p.keepersFail(report.Item) && !p.hasLeft(a) {
+			a.due = p.now.Mono + beat/2
 			p.timers.Set(a.due, a)
 			continue
 		}

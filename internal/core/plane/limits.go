@@ -131,8 +131,8 @@ const (
 const (
 	// callEvery is how often a member that lacks something calls for Levels.
 	callEvery = 2 * beat
-	// leaving is how long a report takes to leave its holder's committee, and the holder to hear its neighbours after that.
-	leaving = beat + params.Heartbeat*3/2
+	// leaving is the longest that a report takes to leave its holder's committee, and the holder to hear its neighbours after that.
+	leaving = beat + params.Silence
 	// briefAbsence is for how long a mate may be silent, and be taken to have had nothing saved meanwhile if it comes back wiped.
 	briefAbsence = 10 * time.Second
 	// A network of up to mostVisited members, with a window of leastVisitedReach epochs or more, inherits by visits.
