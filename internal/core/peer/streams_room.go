@@ -120,7 +120,7 @@ func (s *saving) note(now, lately time.Duration, saved uint64) (passed float64) 
 func (p *Peer) earn(waiting int) {
 	r, counted, lately := &p.room, p.plane.Status(), params.LongestWait(p.cfg.Genesis.Epoch)
 	passed := min(r.note(p.now.Mono, lately, counted.Saved), params.LongestDelay.Seconds())
-	r.overfull = !p.recovers() && (p.metronome.Overfull() || r.overfull && p.unlisted().Longest > lately/3)
+	r.overfull = !p.recovers() && !p.othersFlood() && (p.metronome.Overfull() || r.overfull && p.unlisted().Longest > lately/3)
 	r.backedUp = p.isBackedUp(counted.Unsaved + waiting)
 	planned := float64(p.counted.rules.Roster.Sizes.PlannedMail)
 	switch {
@@ -138,6 +138,11 @@ func (p *Peer) earn(waiting int) {
 // hasCaughtUp says whether all that the relay keeps can be in time.
 func (r *room) hasCaughtUp(now time.Duration) bool {
 	return now >= r.refusedUntil || float64(len(r.line.numbers)) <= min(r.savedLately, params.MailPerSecond)
+}
+
+// othersFlood says that the machine may be full of junk. Liars would take whatever room honest relays made by refusing mail.
+func (p *Peer) othersFlood() bool {
+	return p.plane.OthersFlood() || p.counted.seated() && p.counted.prover.OthersFlood()
 }
 
 func (p *Peer) lags() bool { return p.counted.seated() && p.counted.prover.Lags() }

@@ -36,6 +36,14 @@ func newFloods() floods {
 // flooded says whether the budget has lately been used up.
 func (p *Plane) flooded() bool { return p.now.Mono < p.floods.until }
 
+// OthersFlood says whether it has, by a few holders of whom this peer is none.
+func (p *Plane) OthersFlood() bool {
+	return len(p.floods.loud) > 0 && !p.isLoud(p.seat.Self) && !p.mostDraw()
+}
+
+// mostDraw says whether most holders draw on the budget. That is no flood, but much mail, or an outage's.
+func (p *Plane) mostDraw() bool { return 2*len(p.floods.drawn) > p.seat.Rules.Roster.Len() }
+
 func (p *Plane) isLoud(holder roster.ID) bool { return lo.HasKey(p.floods.loud, holder) }
 
 // allowance names what a holder has sent one committee, or all if that is nowhere.
@@ -142,7 +150,7 @@ func (p *Plane) setFloodBudget() {
 	tempo, seats := max(1, now.Tempo), float64(p.seat.Seats())
 	rate, seals := p.keptRate()/max(tempo, now.Slowdown), min(2*p.slowShare()/seats, p.relayRate()/2)/tempo
 	switch {
-	case 2*len(f.drawn) > p.seat.Rules.Roster.Len(): // It is no flood, but much mail, or an outage's.
+	case p.mostDraw():
 		rate, seals = max(p.carriedRate(), p.slowShare())/tempo, math.Inf(1)
 	case !p.flooded():
 		seals = math.Inf(1)

@@ -60,6 +60,12 @@ func (f *flood) standsOut(now role.Moment, times float64, holders ...roster.ID) 
 	return f.presence.StandsOut(now.Mono, math.Log(times)+f.presence.Price(now.Mono, holders[:min(f.need, len(holders))]))
 }
 
+// OthersFlood says whether loud items wait, and this peer is not as loud as their holders.
+func (p *Prover) OthersFlood() bool {
+	const few = 4
+	return p.flood.firsts.State("").Waiting+p.flood.recounts.State("").Waiting > few && !p.flood.standsOut(p.now, 1, p.seat.Self)
+}
+
 // noteHarm is for a watch that has just been listed, or is being proved again.
 func (p *Prover) noteHarm(now time.Duration, w *watch) {
 	if w.firstSentAt != 0 && now > w.firstSentAt+params.Idle {
