@@ -82,7 +82,11 @@ func (f *flood) tick(now role.Moment) {
 	const growth = 1.2
 	harms := now.Mono < f.harmsUntil && (now.Pressed || now.Crowded)
 	f.share *= lo.Ternary(harms, 0.5, growth)
-	f.share, f.setAt = lo.Clamp(f.share, leastFloodShare, f.most), now.Mono
+	most := f.most
+	if !now.Crowded { // Then it is lines or disks that have slowed the tempo, and those carry no less for that.
+		most /= max(1, now.Tempo)
+	}
+	f.share, f.setAt = lo.Clamp(f.share, leastFloodShare, most), now.Mono
 }
 
 // pay charges a loud queue for a proof of so many reports, whoever sent it: the keepers of a flood seldom pick the same items.
