@@ -215,6 +215,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 | Y90 | [Members that had lost their disks listed items again](bugs/lost-disks-listed-items-again.md) |
 | U11 | [A forged header passed by `sendmail` or a second port](bugs/a-forged-header-passed-by-other-ports.md) |
 | N27, U29 | [Floods held items up in a large network](bugs/floods-held-items-up-in-a-large-network.md) |
+| | [A slow peer never gave up a doubtful proof](bugs/a-slow-peer-never-gave-up-a-doubtful-proof.md) |
 | K210 to K212 | [Four gaps around the handover](bugs/four-gaps-around-the-handover.md) |
 | J210, J220, J221, M210 | [The plane of streams mends no wiped committee, and floods grow its heap](bugs/two-gaps-in-the-plane-of-streams.md) |
 | H210, W210, S201, Q210 | [Four gaps that the counting plane must close](bugs/four-gaps-in-the-counting-plane.md) |

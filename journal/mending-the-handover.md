@@ -1,6 +1,6 @@
 # Mending the handover: write-offs, old disks, bars and followers
 
-Models that had not written the code found three wrong answers in [the handover](handover.md): two by [a check from outside](bugs/four-gaps-around-the-handover.md), and one by [reading the changed tests](ported-tests.md#a-second-reading-of-all-since-546f15f5). A fourth was left by [the long lease](the-long-lease.md). All results here are in virtual time.
+Models that had not written the code found three wrong answers in [the handover](handover.md): two by [a check from outside](bugs/four-gaps-around-the-handover.md), and one by [reading the changed tests](ported-tests.md#a-second-reading-of-all-since-546f15f5). A fourth was left by [the long lease](the-long-lease.md). Results are in virtual time, unless they say otherwise.
 
 ## Write-offs (D37)
 
@@ -33,6 +33,8 @@ What is left is a write-off of most members, which only an operator or those mem
 An even network pays nothing, since any majority has so many others. An odd one pays only as a bare majority, which from five members on has over 38% away (K213). Clearings draw the same line.
 Among three, the absent one may be the lying third, so only a noticed restore waits there (K214). The doubt is logged in every epoch, since a second start would otherwise end it.
 
+On real processes, with the new plane, seven members grew to fourteen and the fourth signer was restored behind the cut. In one run each, 350 of 700 lookups denied what the other side showed before the fix, and none after it.
+
 **A wrong guess.** We first took every start that was not `Intact` for a reboot. A real node says that only with `trust_disk`, so every restart would have waited.
 
 ## Whose bar judges an entry (K211)
@@ -60,9 +62,17 @@ Up to 65 members show a listing after the short lease, because a node that liars
 
 The guests' budget of bytes is the same. We have not run 256 followers. Only eight can now share one address, where a network of 40 had room for about 26.
 
+## A storm
+
+`TestNoStatusGoesBackInAStormOfRosters` draws cuts of about half, restarts, one member's restores, and versions that add members or write one off. Before these changes 5 of 40 seeds failed, all by K211. Now 300 of 300 pass.
+It never met the other gaps, so it says little about those. Its first form had short cuts of any size, and passed 60 seeds of the old code.
+
 ## What stays, and why
 
-- **Y63.** Until most old members are back or written off, they may be denying behind a cut. Without the new version the network would be just as stale, since most of its members are down. The fifteen epochs after which it used to go on were T27.
+- **Y63.** Until most old members are back or written off, they may be denying behind a cut. Without the new version the network would be just as stale, since most of its members are down. The fifteen epochs after which it used to go on were T27. Nor may it score old listings meanwhile, since the old side may have cleared them.
 - **U208.** A sound wait is 2.5 s, a head's 9 s and 4 s for the clocks. Promise 1 leaves a short epoch no time for that, and [the attempt](the-long-lease.md) at 20 s broke it.
 - **U12 and O2** give `verify` the same bytes and want opposite answers. Only a roster can say that no jury of an earlier protocol was at work, and `vote protocol 8` says it. Services could cast that vote unasked, but it cuts off every member that has yet to upgrade.
 - **P166 and B2** are snapshots that leave no trace on any reachable disk. Their files have the attempts.
+- **U49.** The member hears ten of sixteen, and all say that it lacks nothing. So it would if six were silent and there were no report, and a tally is then owed. It is now among the limits.
+- **Y21** needs a memory without bound. The node's own week of listings holds five times as many, but no counts, and jurors would have to read a disk for every old proof. We did not build that.
+- **P12.** We ran its test's burst under streams for 45 epochs, once each. With an hour's window one peer had shown all 9,000 campaigns after 210 s. With none it showed 7,842, and no more.

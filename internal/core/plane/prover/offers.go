@@ -105,6 +105,10 @@ func (p *Prover) prove(now role.Moment, d dossier, next plan, juries func(uint64
 	return out
 }
 
+// pressedTry is what an epoch's silence counts for while machines are full, and may have dropped the proof. It must
+// count for something: a slow machine is always full, and would offer a proof until it met a jury that had lost its memory.
+const pressedTry = 0.25
+
 // noteTry sets a plan's retry, and returns the epoch whose jury gets it.
 func (p *Prover) noteTry(now role.Moment, w *watch, next plan, again bool) (juryEpoch uint64) {
 	length, juryEpoch := p.seat.EpochLength(), p.juryEpoch(now, next.CountedIn)
@@ -114,8 +118,8 @@ func (p *Prover) noteTry(now role.Moment, w *watch, next plan, again bool) (jury
 	} else if !again {
 		w.recountAt = now.Mono + p.firstRecount()
 	}
-	if next.doubtful && now.Epoch > w.triedIn && p.list.Worked() == now.Epoch && !now.Pressed {
-		w.passedOver, w.triedIn = w.passedOver+1, now.Epoch
+	if next.doubtful && now.Epoch > w.triedIn && p.list.Worked() == now.Epoch {
+		w.passedOver, w.triedIn = w.passedOver+lo.Ternary(now.Pressed, pressedTry, 1), now.Epoch
 	}
 	retry, ends := p.seat.Retry(now, w.tries), p.seat.Rules.Genesis.StartOf(juryEpoch+1).Sub(now.Wall)
 	if !next.urgent() { // What a jury has left when it retires is not on its way.

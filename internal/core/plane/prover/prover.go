@@ -96,8 +96,8 @@ type watch struct {
 	recountAt, settleBy time.Duration
 	// deferred is the recount that is being left to the home.
 	deferred rules.Entry
-	// passedOver counts the calm epochs in which juries ignored a doubtful proof, and triedIn is the last.
-	passedOver int
+	// passedOver counts the epochs in which juries ignored a doubtful proof, and triedIn is the last.
+	passedOver float64
 	triedIn    uint64
 	offer      offer
 }
