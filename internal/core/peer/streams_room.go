@@ -21,12 +21,12 @@ import (
 )
 
 // fullBurst is how far ahead of its receipts a full machine takes mail.
-const fullBurst = params.MailBurst / 2
+const fullBurst = params.MailBurst / 3
 
 type room struct {
 	// pace is how many reports a second the peer takes, or 0 if it has not lately been backed up.
 	pace float64
-	// It is paused while it is backed up, and while what it has let in at its pace is slow to leave, or to be listed.
+	// It is paused while it is backed up, and while what it has let in at its pace is slow to leave, to be saved or to be listed.
 	backedUp, paused bool
 	// overfull says that the machines have not kept up even at the slowest tempo, and have yet to list what they took.
 	overfull bool
@@ -76,7 +76,7 @@ func (r *room) wasRefused(item evidence.Item) bool { return lo.HasKey(r.backlog,
 
 // isLight takes the number of reports that are offered for the first time.
 func (p *Peer) isLight(news int) bool {
-	bucket, rate := &p.room.newMail, float64(p.counted.rules.Roster.Sizes.PlannedMail)
+	bucket, rate := &p.room.newMail, max(float64(p.counted.rules.Roster.Sizes.PlannedMail), p.room.fastest/4)
 	if p.room.overfull {
 		rate *= params.LeastPaceShare
 	}
@@ -126,12 +126,14 @@ func (p *Peer) earn(waiting int) {
 	switch {
 	case r.backedUp:
 		r.pace = max(planned, r.fastest/2)
-	case r.pace > params.TopPace || !p.now.Connected || r.hasCaughtUp(p.now.Mono) && !p.lags():
+	case !p.now.Connected || r.hasCaughtUp(p.now.Mono) && !p.lags():
 		r.pace = 0
 	case r.pace > 0:
-		r.pace = max(params.LeastPaceShare*planned, r.pace*math.Pow(p.paceGrowth(), passed))
+		r.pace = max(params.LeastPaceShare*planned, r.fastest/8, min(params.TopPace, r.pace*math.Pow(p.paceGrowth(), passed)))
 	}
-	r.paused = r.backedUp || r.pace > 0 && (p.lags() || float64(waiting+p.plane.Unsent()) > r.pace*params.RelayTurn.Seconds())
+	unsent := float64(waiting+p.plane.Unsent()) > r.pace*params.RelayTurn.Seconds()
+	unsaved := float64(waiting+counted.Unsaved) > max(planned, r.fastest)*plane.SealLife.Seconds()
+	r.paused = r.backedUp || r.pace > 0 && (unsent || unsaved || p.lags())
 	r.line.call(p.pace() * passed)
 }
 

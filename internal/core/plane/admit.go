@@ -80,7 +80,8 @@ func (p *Plane) takeNew(l *link, lane Lane, t *table, r Row) bool {
 	}
 	marks |= p.lateness(t)
 	fills := p.fillsGap(l, lane, t.epoch, marks)
-	if (left <= 0 || lane == SlowLane && r.Marks.has(Own)) && !fills { // Only its holder can slow a report.
+	slowed := lane == SlowLane && (!l.mate || r.Marks.has(Own)) // Whoever could have dropped it may as well slow it.
+	if (left <= 0 || slowed) && !fills {
 		marks |= Slow
 	}
 	switch {
@@ -89,6 +90,8 @@ func (p *Plane) takeNew(l *link, lane Lane, t *table, r Row) bool {
 		p.charge(l, lane, r.Report.Holder, dutyPrice)
 	case left <= 0:
 		p.charge(l, lane, r.Report.Holder, p.price(l, lane, marks))
+	case slowed:
+		p.pay(l, lane, p.price(l, lane, marks))
 	}
 	return p.add(t, r.Name, r.Report, marks)
 }

@@ -38,11 +38,14 @@ func (p *Plane) flooded() bool { return p.now.Mono < p.floods.until }
 
 // OthersFlood says whether it has, by a few holders of whom this peer is none.
 func (p *Plane) OthersFlood() bool {
-	return len(p.floods.loud) > 0 && !p.isLoud(p.seat.Self) && !p.mostDraw()
+	return len(p.floods.loud) > 0 && !p.isLoud(p.seat.Self) && !p.manyDraw()
 }
 
-// mostDraw says whether most holders draw on the budget. That is no flood, but much mail, or an outage's.
-func (p *Plane) mostDraw() bool { return 2*len(p.floods.drawn) > p.seat.Rules.Roster.Len() }
+// manyDraw says whether more holders draw on the budget than may lie, by a tenth of the peers. That is no flood, but much mail, or an outage's.
+func (p *Plane) manyDraw() bool {
+	peers := p.seat.Rules.Roster.Len()
+	return len(p.floods.drawn) > min(peers/2, rules.MayLie(peers)+max(1, peers/10))
+}
 
 func (p *Plane) isLoud(holder roster.ID) bool { return lo.HasKey(p.floods.loud, holder) }
 
@@ -86,8 +89,11 @@ func (p *Plane) allowed(t *table, holder roster.ID, at places, marks Marks) int 
 	return left
 }
 
-// use counts a new report against its holder's allowances.
+// use counts a new report against its holder's allowances. One that is slow without need leaves them for new mail.
 func (p *Plane) use(t *table, holder roster.ID, r row) {
+	if r.marks.has(Slow) && p.allowed(t, holder, r.places, r.marks) > 0 {
+		return
+	}
 	t.used[allowance{holder, nowhere}]++
 	for choice, committee := range r.places {
 		if r.marks.has(toChoice(choice)) {
@@ -150,7 +156,7 @@ func (p *Plane) setFloodBudget() {
 	tempo, seats := max(1, now.Tempo), float64(p.seat.Seats())
 	rate, seals := p.keptRate()/max(tempo, now.Slowdown), min(2*p.slowShare()/seats, p.relayRate()/2)/tempo
 	switch {
-	case p.mostDraw():
+	case p.manyDraw():
 		rate, seals = max(p.carriedRate(), p.slowShare())/tempo, math.Inf(1)
 	case !p.flooded():
 		seals = math.Inf(1)
@@ -165,10 +171,15 @@ func (p *Plane) setFloodBudget() {
 	p.setRation(seals)
 }
 
-// charge has the budget pay for a row, or else the lane that brought it owe that.
+// charge is pay for a row that its holder has made dear.
 func (p *Plane) charge(l *link, lane Lane, holder roster.ID, price float64) {
+	p.floods.drawn[holder] = p.now.Mono
+	p.pay(l, lane, price)
+}
+
+// pay has the budget pay for a row, or else the lane that brought it owe that.
+func (p *Plane) pay(l *link, lane Lane, price float64) {
 	f := &p.floods
-	f.drawn[holder] = p.now.Mono
 	if !f.owing && f.budget.Tokens(p.now.Mono) >= price {
 		f.budget.Spend(p.now.Mono, price)
 		return

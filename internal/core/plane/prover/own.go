@@ -40,7 +40,7 @@ func (o *own) noteListed(w *watch) {
 // Outruns says whether more of the peer's items wait than the juries can be expected to list in time, by the plan and by what they have lately listed.
 func (p *Prover) Outruns() bool {
 	share := min(1, rules.Keepers/float64(p.seat.Rules.Layout.Committees()))
-	planned := share * float64(p.seat.Sizes().PlannedListings) * p.seat.EpochLength().Seconds()
+	planned := share * float64(p.seat.Sizes().PlannedListings) * params.Deadline(p.seat.EpochLength()).Seconds()
 	return float64(len(p.own.waiting)) > params.Overlap+planned+p.own.listed
 }
 
