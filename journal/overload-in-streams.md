@@ -1,0 +1,66 @@
+# Overload under streams: what to refuse, and what goes first
+
+## The problem
+
+Ten simulations of overload and recovery passed in the old plane, and failed or had no verdict under streams. We guessed that the plane simply cost too much.
+So we first split the simulator's bill by caller and by kind of message, every five seconds, and followed late items from their holders to their provers.
+**The guess was wrong.** On the full machines of `TestFullMachinesRecoverFromACut` both planes took about 14 ms of CPU a second in calm. Every late item that we traced was mail that the one large relay had *refused* for 30 s.
+
+All figures are of the simulator, with one seed for each test, as the tests have it. Most changes were measured together with others, and the tables say where one stands alone.
+These scenes are chaotic: one of them gave 7,131 confirmed campaigns, and then 4,720 after a rebase and a change to recounts. The constants were chosen on these same scenes.
+
+## Refusing mail
+
+[The specification](../docs/protocol-proving.md#refusing-mail) has the rules. The first design was one switch, and a trickle while it was off.
+
+| what we saw | change | after |
+|---|---|---|
+| Receipts were 20 s behind after a cut, so the relay was refused, though its reports had been delivered: 23 items late | Lateness is set against what was saved in an epoch, and a cut has an epoch's grace | none late |
+| At ten times the capacity, nodes took 113,863 reports before all refused, were stale for 25 s, and then took 37,000 in five seconds | A pace after each refusal, and light new mail passes | 33,000 at first, and the test passes |
+| 130 peers on 1.4 cores were all stale from the 25th second | A heartbeat says "starved". When most do, only very light mail is taken | 0.6% of answers stale; the old plane has 2.6% |
+| That rule refused mail for 25 s after a roster change | A version has the same grace as a cut | none late |
+| Five relays' provers saw a burst at different times, and stopped them at 4,400 and at 9,600 reports. Copies that far apart never count together | A full machine stops some way ahead of its receipts | at 4,200 they stopped within 600 of each other |
+
+That distance is 3,500, and **its margin is thin**. With 3,150 the test had 6,599 confirmed campaigns, and it needs 6,680. With 4,200 it had 7,935, of which 38 were late.
+
+What failed:
+
+- **A pace that only grows and shrinks.** Growth of 20% a second took it from 125 to 1,000 before anything was late, since a listing's backlog shows ten seconds after its mail. Shrinking under strain did not help, for strain comes later still. With 5% it passed or failed by chance. What works is a window: the pace stops while what it let in has not left, been saved or been listed.
+- **Expecting less of juries on a crowded machine.** Dividing the planned listings by the tempo stopped a burst sooner, and made 2,183 items of `TestABurstOnSharedCoresIsListed` late. Dividing only where a node's own ticks were late stopped some holders and not others.
+- **Letting a batch in by its oldest eighth.** Relays mix old mail with new, so the mean of a batch's numbers is long in coming. But the eighth let in 7,000 reports within five seconds, and 12% of answers were stale.
+- **Ending the pace once the relay's backlog looked small.** A node sees only what has been offered, so one took 9,000 at once.
+- **Forgetting what was spared.** Light mail that was taken from a refused batch came again as new in the next epoch, all at once, and so real light mail was refused.
+
+## Thin lines
+
+At five times what 1 Mbit/s carries, **no report was saved at all** for 80 s, and repeated Asks took a fifth of the line. A seal named reports that its mates had yet to be sent, and failed while they fetched them.
+The last column is the slowest listing of light mail, an epoch after the relief, at 5 and at 20 times the capacity. The test allows 7 s.
+
+| change, each on top of the last | seconds |
+|---|---|
+| The pace alone | 13.1, not run to its end |
+| Ask only about what has left, earn retries by receipts, end a page where the window does, and send refused mail in the slow lane | 9.0, 14.9 |
+| Keep half of a window for the first lane, and let carriers keep a holder's slow rows slow | 7.3, 11.6 |
+| A backlog's window narrows at a third of the delay at which the link's does | 6.3, 9.1; some confirmed mail was then late |
+| Refuse once 128 reports wait for the lines, and take no backlog meanwhile | 4.3, under 7 |
+
+Allowances then came to grow through an epoch, so that one batch of refused mail used them up, and light mail took 18 s. A row that is sent as slow now leaves its holder's allowance alone.
+
+The narrow window is only for full lines. On full processors it hid 2,500 reports at each holder, and 49 items were late.
+
+At twice the capacity nothing is refused. There the trouble was recounts from four holders to five, which pressure had put off, and which all came when it ended: 40 kB/s of 94.
+Giving streams half of a link on which they wait took the slowest listing from 9.8 s to 9.2. Leaving those counts as they are passed the test.
+
+## Forgeries
+
+A liar with a backlog of true reports earned trust, and then got some 60 forgeries past each link. Honest peers carried those on, until 459 of 622 honest links were suspected, and verifying took 4.4 ms of each node's 18.
+A failed spot check now looks back at the link's unchecked reports. Suspicion also outlasts a new link and a new version. After a roster change the forged rows on 28 nodes' shelves fell from 6,208 to 336, and no honest link was suspected.
+We first blamed this for the late items, and it was not their cause.
+
+A seal with a name that had been withdrawn was wanted again in every tick. Dropping such a seal, by itself, took the reports that are sent on request from 30 kB/s to 22.
+
+## Not done
+
+- **A version still makes a burst.** Traffic is 9.8 times the calm's for two seconds, and over twice for fourteen. Dealing a report out anew costs about 0.94 of what its first delivery did. So staying under twice the calm would make the last epoch take 28 s to move. That is arithmetic, and was not tried.
+- **L130,** the same cut on machines a quarter slower, was run once, early: 125 items were late, where 956 had been.
+- A cheaper twin and cheaper receipts were not built. Keepers' names are a quarter of the bytes in committees of twelve, and grow with the square of a committee.
