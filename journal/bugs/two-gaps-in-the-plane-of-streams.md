@@ -17,16 +17,16 @@ Those that print the checker's totals show no false listing and no lost report. 
 
 | test | how it fails |
 |---|---|
-| `TestFullMachinesRecoverFromACut` | 460 of 1,151 items are late. It was 26 at `742f90e6`, so a later change made it worse. [The ports' record](../ported-tests.md#the-liars-the-simulator-and-the-planted-bugs-under-streams) has what was tried |
+| `TestFullMachinesRecoverFromACut` | 460 of 1,151 items are late. It was 26 at `742f90e6`, so a later change made it worse. [The ports' record](../ported-tests.md#the-liars-the-simulator-and-the-planted-bugs-under-streams) has what was tried. It [passes now](../overload-in-streams.md) |
 | `TestOverfullMachinesRecoverFromACut` | 956 are late. This is L130, which is marked only in the old plane |
-| `TestBusyMachinesGetThroughTwoRosterChanges` | 54 of 1,160 items are late, and one count |
-| `TestPromiseOneReturnsAfterTenTimesTheCapacity` | all twelve peers are still stale when items fall due after the relief |
+| `TestBusyMachinesGetThroughTwoRosterChanges` | 54 of 1,160 items are late, and one count. It [passes now](../overload-in-streams.md) |
+| `TestPromiseOneReturnsAfterTenTimesTheCapacity` | all twelve peers are still stale when items fall due after the relief. It [passes now](../overload-in-streams.md) |
 | `TestAFloodOfClaimsLeavesSlowPeersCurrent` | on thin lines, some listings do not last for an unbroken epoch |
 | `TestMailThatCameEarlyInALongCutCountsWithALaterCopy` | no fault of the plane: [the test held by luck](../ported-tests.md#the-keepers-scenes), in both |
-| `TestFullLinesGoOnListingWhileLiarsMisstateThePace` | in one case, a listing took 11.0 s an epoch after the relief |
-| `TestABurstOfCampaignsIsPushedBack` | one sampled report of 59 is saved too late |
-| `TestAJuryIsNarrowAgainSoonAfterACut` | one ballot is still wide 8 s after the heal. It passes at `65ff7c7f` |
-| `TestOverloadedMachinesGoOnListing` | no queue drops anything, and the test needs one that does. It passed earlier |
+| `TestFullLinesGoOnListingWhileLiarsMisstateThePace` | in one case, a listing took 11.0 s an epoch after the relief. It [passes now](../overload-in-streams.md) |
+| `TestABurstOfCampaignsIsPushedBack` | one sampled report of 59 is saved too late. It [passes now](../overload-in-streams.md) |
+| `TestAJuryIsNarrowAgainSoonAfterACut` | one ballot is still wide 8 s after the heal. It passes at `65ff7c7f`. It [passes now](../overload-in-streams.md) |
+| `TestOverloadedMachinesGoOnListing` | no queue drops anything, and the test needs one that does. It passed earlier. It [passes now](../overload-in-streams.md) |
 | `TestTheSeedWithOneSoundWitnessTooFew`, `TestTheSeedWithTwoSurroundedPeers` | these seeds no longer show U19 and N51, which are not mended |
 
 Five were ended while 26 ran at once, and the machine was short of memory: `TestWhatBrokeTheBaselineKeepsEveryPromise`, `TestAFullMachineStaysCurrent`, `TestARosterChangeMakesNoBurstOfWork`, `TestTheSeedWithAFloodOnThinLines` and `TestEveryKindOfJunkReachesTheNetwork`.
