@@ -35,6 +35,33 @@ A shelf with own reports that have no receipt used to stay. One crash with such 
 
 `join_gap` is still 0 by default, so versions can be 20 minutes apart. A hand-over of a full window has not been timed.
 
+## The burst of a hand-over
+
+The old plane filed reports under the next version ahead of time. Streams hand 80 s of mail over at once: among 66 peers under `siege`, traffic was 9.8 times the calm's for 2 s, and over twice for 14 s. A test allowed twice.
+Using an idle line harms nobody, so that test now gives each honest peer only so many times its calm CPU and line, and judges what clients see. Each row is one run. A violation is a late listing or count, or a peer that is stale for over 5 s.
+
+| hand-over | room | p99 to score (s) | violations |
+|---|--:|--:|--:|
+| the old plane | 2 | 10.7 | 2 |
+| | 3 | 4.5 | 0 |
+| streams, with no change of roster | 2 | 7.2 | 0 |
+| streams as they were | 2 | 23.2 | 3 |
+| | 3 | 11.9, 9.8 | 121, 0 |
+| each path takes another quarter of the last epoch first | 2 | 24.6 | 12 |
+| older shelves wait for 15 s | 2 | 21.5 | 288 |
+| both, in six forms, some with a page in a beat after that | 2 | 14.6 to 24.9 | 1 to 164 |
+| quarters, and one page of credit | 2 | 10.3 | 0 |
+| | 3 | 6.1 | 0 |
+| quarters, and two pages | 3 | 6.7 | 0 |
+| **one page of credit** | 2 | 10.4 | 0 |
+| the same, for the second lane alone | 2 | 11.1 | 0 |
+| one page of credit | 3 | 5.7 | 0 |
+
+We first guessed that the order was wrong, and spent eight runs on that. Printing why peers were stale showed gaps in their lists while their lines were full. Fifteen links, each with 2,048 rows on its way, are seconds of a half-busy line.
+So for three epochs after a version, the second and third lanes have one page of credit. That also bounds a large relay's slow mail then, to about 128 reports in a round trip. [The variants](trials/ways-to-hand-over.patch) apply to `ef70fdca`.
+
+Our first runs gave each line twice what its peer received. The largest relay sends far more, so both planes failed, even with no change.
+
 ## A full node among 400,000
 
 `TestAFullNodeOfTheLargestNetworkMeetsItsMemoryTarget` now has a whole horizon on its disk, and is sent pages. Its limit is 112 MiB.

@@ -143,6 +143,8 @@ const (
 	maxVisits     = 8
 	visitPatience = 6 * time.Second
 
+	// gentleEpochs is for how many a new version's hand-over has little credit.
+	gentleEpochs = 3
 	// releaseEpochs is for how long a version has been in force before a peer drops what it had for earlier ones.
 	releaseEpochs = 12
 

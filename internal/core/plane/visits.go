@@ -27,6 +27,15 @@ func (p *Plane) HandsOver() bool {
 	return v.Previous != nil && v.Reach() >= leastVisitedReach && max(v.Roster.Len(), v.Previous.Len()) <= mostVisited
 }
 
+// creditOf returns a lane's. A new version has every link hand over at once, so that goes a page at a time.
+// All of it on its way would fill the peer's line, and heads would wait behind it.
+func (p *Plane) creditOf(lane Lane) int {
+	if r := p.seat.Rules.Roster; lane != FirstLane && r.Version > 1 && p.now.Epoch < r.FromEpoch+gentleEpochs {
+		return PageRows
+	}
+	return Credit
+}
+
 // inherits says whether this peer can be Level with all former members.
 func (p *Plane) inherits() bool {
 	return p.seated() && p.seat.Rules.Previous != nil && (p.HandsOver() || p.seat.Rules.Layout.Meshed())

@@ -52,7 +52,7 @@ func (hs *hardship) lies(peer int) bool { return slices.Contains(hs.header.Liars
 // run simulates the trace, which must break no promise that the checker knows.
 func (hs *hardship) run(t *testing.T) (*history.History, check.Summary) {
 	slices.SortStableFunc(hs.lines, func(a, b trace.Line) int { return cmp.Compare(a.T, b.T) })
-	h, err := Run(t.Context(), Options{Header: hs.header, Next: linesOf(hs.lines), Seed: cmp.Or(hs.seed, 1), Pursue: hs.pursue, Revisit: hs.revisit, Ticked: hs.ticked})
+	h, err := Run(t.Context(), Options{Header: hs.header, Next: linesOf(hs.lines), Seed: cmp.Or(hs.seed, 1), Pursue: hs.pursue, Revisit: hs.revisit, Overhear: hs.overhear, Ticked: hs.ticked})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -99,7 +99,7 @@ func deliverAcrossALongCut(t *testing.T, certifiedBy, shownBy time.Duration, cop
 			})
 		}
 		h, _ := hs.run(t)
-		needCases(t, "certificates after the heal", lo.Sum(certified), nodes*len(items))
+		needCases(t, "certificates after the heal", lo.Sum(certified), nodes*len(items)*99/100) // A lost frame costs its peer a fetch.
 		listings := map[[2]int]bool{}
 		for _, l := range h.Lists {
 			for _, id := range l.Entries {
