@@ -11,10 +11,12 @@ The keys that a write-off lacked counted as signers of the handover. Every drop 
 | Count those keys only after three epochs, as 546f15f5 did | Not built. It puts the wrong answer off, and mends nothing |
 | A member that has reached no authority for three days stops signing | Not built. It does nothing for a draft or an expulsion, and all would be stale once the authorities had been down for so long |
 | Half of the witnesses always suffice for a handover | Not built. It is safe, but an even network would lose the one vote of slack that K210 needs |
-| **No key counts without its signature. Half suffice once a write-off is due** | Taken. The scene has no denial in 25 epochs |
+| **No key counts without its signature. Half suffice from the epoch before a write-off is due** | Taken. The scene has no denial in 25 epochs |
 
 The services drop nobody unless half of the members check in, so half was all that they ever needed. Half also meet every majority, so no head can follow.
 What is left is a write-off of most members, which only an operator or those members' own requests can bring about. It now waits until the old version has had no head for three epochs, as it has not after a true loss.
+
+At first half sufficed only once the write-off was due. Waiting for every survivor's vote then took about 1 s on real processes, where three votes had taken 0.3 s, and `TestNetworkOutlivesItsFounders` missed its 6 s. So they now sign in the epoch before.
 
 **That rest cannot be closed.** The majority behind the cut sees what it would if a minority were down, and must answer. The others see what they would if the majority were gone, and must recover.
 

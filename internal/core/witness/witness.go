@@ -69,7 +69,8 @@ func (w *Witness) Tick(now role.Moment, heard func(roster.ID) bool) role.Output 
 	checks := max(1, now.Budget(params.TickVoteChecks))
 	w.attend(now, heard, &checks)
 	w.certify(now, &checks)
-	if now.Connected && w.sits(now.Epoch) && !now.Wall.Before(v.Genesis.Start) {
+	inTouch := now.Connected || v.HalfHandOver(now.Epoch) // Half of the members hear too few to count as connected.
+	if inTouch && w.sits(now.Epoch) && !now.Wall.Before(v.Genesis.Start) {
 		w.propose(now)
 	} else {
 		w.restedAt = now.Mono

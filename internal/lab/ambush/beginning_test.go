@@ -192,3 +192,17 @@ func TestAVersionThatBeginsVeryLateKeepsAllListings(t *testing.T) {
 		}
 	}
 }
+
+// Half go for good. The rest hear too few to be connected, and must not lose the new version's first second to the handover.
+func TestTheSurvivorsOfAnExodusHandOverBeforeTheWriteOffIsDue(t *testing.T) {
+	w := newTown(t, 20, 6*time.Second)
+	gone, rest := span(0, 10), span(10, 20)
+	w.kill(gone...)
+	w.runIntoEpoch(12)
+	w.giveVersion(without(w.Network, 15, true, gone[:8]...), rest...)
+	w.runIntoEpoch(15)
+	if w.tick(); w.peers[rest[0]].Standing().Unbegun {
+		t.Error("the version is due, and has not begun")
+	}
+	w.awaitDenials(2*time.Second, rest...)
+}
