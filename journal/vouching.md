@@ -43,7 +43,9 @@ The trouble is what the committee may have saved before the wipe. One that is cu
 | **No report is saved until it is outside its signers' committee. A peer then misses nothing while it hears its mates** | Kept. All scenes of J210 pass, but for the end of one, and so does an absence of any length |
 
 A holder now asks the home or twin that it does not sit in. What that saves is also at the holder's mates, who are on the path of every other committee. It asks its own committee, or a spare, only once it has heard most neighbours since the report left.
-We first waited 5.4 s for that, until a cut would have been noticed. A report whose home was down then took 9 s to be saved. Looking at who has been heard takes under 2 s.
+We first waited 5.4 s for that, until a cut would have been noticed. A report whose home was down then took 9 s to be saved. Looking at who has been heard usually takes under 2 s.
+With a third silent it takes longer, and a holder then tried a dead committee twice, so that 1.3% of reports were not saved in time. It now waits, and that is 0.5%.
+Among 36 real nodes, a committee that was down for half a minute and then wiped had its tallies back 6 s after its return.
 
 It has three prices.
 

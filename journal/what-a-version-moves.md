@@ -53,12 +53,14 @@ Using an idle line harms nobody, so that test now gives each honest peer only so
 | quarters, and one page of credit | 2 | 10.3 | 0 |
 | | 3 | 6.1 | 0 |
 | quarters, and two pages | 3 | 6.7 | 0 |
-| **one page of credit** | 2 | 10.4 | 0 |
+| **one page of credit** | 2 | 10.4; at `c298dc54`, 10.5 | 0; 1 |
 | the same, for the second lane alone | 2 | 11.1 | 0 |
 | one page of credit | 3 | 5.7 | 0 |
 
 We first guessed that the order was wrong, and spent eight runs on that. Printing why peers were stale showed gaps in their lists while their lines were full. Fifteen links, each with 2,048 rows on its way, are seconds of a half-busy line.
 So for three epochs after a version, the second and third lanes have one page of credit. That also bounds a large relay's slow mail then, to about 128 reports in a round trip. [The variants](trials/ways-to-hand-over.patch) apply to `ef70fdca`.
+
+**The test still fails at `c298dc54`:** one peer is stale for 7.5 s. We did not trace that run. In earlier ones such a peer took 3 to 5 s to fetch one missing update.
 
 Our first runs gave each line twice what its peer received. The largest relay sends far more, so both planes failed, even with no change.
 
