@@ -75,6 +75,6 @@ It never met the other gaps, so it says little about those. Its first form had s
 - **U208.** A sound wait is 2.5 s, a head's 9 s and 4 s for the clocks. Promise 1 leaves a short epoch no time for that, and [the attempt](the-long-lease.md) at 20 s broke it.
 - **U12 and O2** give `verify` the same bytes and want opposite answers. Only a roster can say that no jury of an earlier protocol was at work, and `vote protocol 8` says it. Services could cast that vote unasked, but it cuts off every member that has yet to upgrade.
 - **P166 and B2** are snapshots that leave no trace on any reachable disk. Their files have the attempts.
-- **U49.** The member hears ten of sixteen, and all say that it lacks nothing. So it would if six were silent and there were no report, and a tally is then owed. It is now among the limits.
+- **U49.** The member hears ten of sixteen, and all say that it lacks nothing. So it would if six were silent and there were no report, and a tally is then owed.
 - **Y21** needs a memory without bound. The node's own week of listings holds five times as many, but no counts, and jurors would have to read a disk for every old proof. We did not build that.
 - **P12.** We ran its test's burst under streams for 45 epochs, once each. With an hour's window one peer had shown all 9,000 campaigns after 210 s. With none it showed 7,842, and no more.
