@@ -90,6 +90,14 @@ In the simulator, `TestAFloodCostsNoMoreForBeingLarger` holds CPU, bytes and lis
 - **Tying every budget to the planned mail** starved a lone large relay in a network that plans for little. It now applies only once several holders draw.
 - **Serving a flood's rows only as they leave** at first overwrote the bodies of rows that a test had named, which weakened a liar. That test noticed.
 
+## Tests that are still open
+
+- **`TestTheSeedWithAFloodOnThinLines` is marginal.** In each failure one peer is stale for just over the 5 s that are allowed. On a thin peer, junk took about 200 kB/s as proofs and their names, and 100 as reports that seals had named.
+  It passed on an early commit, failed at 5.1 s, passed once the loud share fell with the tempo, and failed at 5.9 s on the last. A share of one, in place of three, passed its one run, but five large relays then confirm too little. Fast sealers still have a thin mate fetch all that they seal.
+- **The planted bug "a jury takes junk and real mail in the order of their coming" is not caught under streams.** Only about 200 of the scene's 1,500 junk items a second now gather enough reports, so no backlog forms, and `TestJunkBuriesNoRealCampaign` no longer tests the jury's order.
+  Taking out the liars' refusal of mail, then the plane's limit too, and playing it under claims did not change that. The bug does fail `TestAFloodOfClaimsBuriesNothing`, but only since every item then waits for a slow beat. It needs a scene in which liars send the proofs.
+- A full node of the largest network reached its limit of 112 MiB in one run, from 105 before these and other changes. That was not traced.
+
 ## Not done
 
 - Liars who claim real items too can earn places in the ration. They cannot make it larger, but they can then crowd a large relay out.
