@@ -47,7 +47,7 @@ We first waited 5.4 s for that, until a cut would have been noticed. A report wh
 With a third silent it takes longer, and a holder then tried a dead committee twice, so that 1.3% of reports were not saved in time. It now waits, and that is 0.5%.
 Among 36 real nodes, a committee that was down for half a minute and then wiped had its tallies back 6 s after its return.
 
-It has three prices.
+It has three prices. The first two are new: before, such a committee saved its mail, and every wiped committee stayed stale.
 
 - A committee that is cut off by itself saves none of its members' mail until the heal. That mail is confirmed, and is listed as before. Three scenes used such receipts, and now have their holders outside the committee.
 - J220: a mate may be silent for 10 s unnoticed. Without that, two scenes fail in which two committees are wiped at once. No shorter time would outlast a restart.

@@ -62,6 +62,10 @@ So for three epochs after a version, the second and third lanes have one page of
 
 **The test still fails at `c298dc54`:** one peer is stale for 7.5 s. We did not trace that run. In earlier ones such a peer took 3 to 5 s to fetch one missing update.
 
+Three further ideas have no result: no credit while the list has gaps, credit only in slots while the line is full, and wanting 40 rows of a page at a time. Their eight runs had too low a memory limit, and were stopped.
+
+The test is not the old one made as strict. It does not bound the burst. A peer that uses less than the mean gets twice the mean, and its limits of 10.7 s and 0.29% stale are from one run of the old plane.
+
 Our first runs gave each line twice what its peer received. The largest relay sends far more, so both planes failed, even with no change.
 
 ## A full node among 400,000
@@ -73,7 +77,7 @@ Our first runs gave each line twice what its peer received. The largest relay se
 | a million reports before the window, and 512,000 old rows in memory | 198 |
 | half a million, and 64,000; rows found without a map, and a sum for every 16 | 104, 105 |
 
-Those changes were not measured apart. The old plane peaked at 87 to 100. Of the 52 MB that the profile shows, recent rows take 11 and holders' allowances 6. The test sends no rows that are only carried, which a real member also has.
+Those are at `472c2c09`, and the changes were not measured apart. With the later limits on floods, one run reached 112 MiB and failed. The old plane peaked at 87 to 100. Of the 52 MB that the profile shows, recent rows take 11 and holders' allowances 6. The test sends no rows that are only carried, which a real member also has.
 
 ## A week among 1,500
 
