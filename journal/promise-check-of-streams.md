@@ -83,3 +83,4 @@ A power cut of all seven nodes, with epochs of 30 s, now costs tallies and readi
 | | `held_back`, `overload`, on cores that two other runs shared | **broken:** still stale or refusing at the end, with due items unlisted. One lost report was the check's mistake. The run was then stopped |
 | 0ed26824, 302 | `held_back` | **broken:** 3,383 refusals after the two epochs. The old plane had 31 |
 | 0ed26824, 303 | `overload` | **broken:** 518 such refusals. Also 12 answers doubted items that were not shown within a lease, and were not stale as a whole. That was not traced |
+| | `slow_liars`, `liars` | kept |
