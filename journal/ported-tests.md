@@ -488,7 +488,7 @@ A model that had made none of them read each against its original.
 | `sim.TestMailThatCameEarlyInALongCutCountsWithALaterCopy` | **Weaker by 2 s** for `popular` (12 s, not 10), and newly strict for the certificate (3 s). Both are inside the promised two epochs. Its author found that the old plane missed the old limit with two seeds of four; that was not repeated |
 | `TestWhatTheSmallerSideSaves…`, `TestMailThatIsSavedOnTheSmallSide…`, `TestReportsFromBothSides…` | The same cuts and limits, with holders outside the home. A home that is cut off no longer saves its own members' mail, so `TestMailOfACommitteeThatIsCutOffForLongIsListed` has that scene with confirmed mail |
 | `sim.TestOverloadedMachinesGoOnListing` | As strict. Only its proof that there was an overload takes a refusal too |
-| those that the switch to streams changed | No limit, seed or workload differs from what ran under the tag, and 19 marks came off. `TestOldTalliesCannotBeReplayed` is stricter. **Three are weaker than in the old plane:** the liars of `TestPeersWithOldDisksDenyNothingThatAnAbsentStrangerHas` no longer attack; a member of `late_mail_test.go` may store all of a relay's mail, and not a quarter; and `signing_test.go` no longer checks that a member with a failed disk claims nothing, though it still may sign no low count. The rules that were `oldPlaneOnly` may meet no message, so some of those scenes no longer stage their loss |
+| those that the switch to streams would change; it has not been made | No limit, seed or workload differs from what ran under the tag, and 19 marks would come off. `TestOldTalliesCannotBeReplayed` is stricter. **Three are weaker than in the old plane:** the liars of `TestPeersWithOldDisksDenyNothingThatAnAbsentStrangerHas` no longer attack; a member of `late_mail_test.go` may store all of a relay's mail, and not a quarter; and `signing_test.go` no longer checks that a member with a failed disk claims nothing, though it still may sign no low count. The rules that were `oldPlaneOnly` may meet no message, so some of those scenes no longer stage their loss |
 | `sim.TestARosterChangeMakesNoBurstOfWork` | **Another test.** The old one bounded the burst at twice the calm, which streams miss. This one enforces such limits and judges what clients see, with no violation allowed. Its limits are more than twice the calm for peers below the mean, and its bound on scores is one run of the old plane |
 | the certificates of `TestMailThatCameEarly…` | The new check wants 99% of them in time, and no longer all. Every listing must still be shown in time |
 | `rules.TestOnlyAHandoverHead…`, again | It follows a rule that changed: half may sign in the epoch before a write-off. One epoch sooner is still refused |

@@ -84,3 +84,11 @@ A power cut of all seven nodes, with epochs of 30 s, now costs tallies and readi
 | 0ed26824, 302 | `held_back` | **broken:** 3,383 refusals after the two epochs. The old plane had 31 |
 | 0ed26824, 303 | `overload` | **broken:** 518 such refusals. Also 12 answers doubted items that were not shown within a lease, and were not stale as a whole. That was not traced |
 | | `slow_liars`, `liars` | kept |
+
+## What is left
+
+No run showed lost data or a wrong answer that only streams have. Recovery from overload was slower than the old plane's (U230).
+
+**The check was not repeated after the last fixes.** The pace, the floods' rations and the hand-over all changed after 0ed26824, and after 9da8cf08, where the window check last ran. The mended committee was run by its author, with `slow_committee`, and not by this reader.
+
+Not run at all: 56 of the promise check's 79 scenes, `contrib/outside-check`, the overload check with the lab's settings, a return to an earlier release, and `sweep`.
