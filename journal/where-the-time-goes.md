@@ -75,3 +75,5 @@ These are per cent of the time. A node is among the last if it scores items late
 - **Claims double a juror's work.** Among 500, a juror took 13% of a core, and 6 of those went on verifying proofs, mostly recounts. They were a fifth of every node's bytes.
 - **Among 200 the nodes mostly sleep,** and an item waits for timers: its path's slot, the lead's beat, and a dozen ticks. The slowest 1% came at a change of jury, and waited for an honest rank to take the lead.
 - **The disk is not the cause.** We had guessed that scoring waits for a needless sync. A sync took 4 ms among 200, and the first node scored an item 10 ms after the first juror had its certificate.
+
+**The second question for many machines.** Do the day's changes let 1,000 nodes with the settings of `init` keep every promise on the same 160 cores, in three runs? If so, what gives way first in a network three times as large?
