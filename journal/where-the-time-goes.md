@@ -1,5 +1,8 @@
 # Where the time goes
 
+**With the settings of `init`, 1,000 nodes on 160 cores now score an item in 2.0 to 4.6 s at p99, where they took 9.9. On 32 cores 600 hold, and 1,000 do not. 3,000 collapse on 640 cores.**
+All figures are of `-tags streams`. The default build has the changes to the jury and the scheduler too, but we did not time it again.
+
 **The question for many machines.** On 32 cores, 1,000 nodes list nothing under the new counting plane, so that run shows only a queue. Where does a listing's time go among 1,000 when CPU is not the limit, and what does a node then cost?
 Among 500, an honest node takes 6.5% of a core and a liar 4%, so 1,000 need about 60 cores. The tunnels between machines took another 20 in [earlier runs](three-sites.md), and times grow from 70% busy. So we take 20 machines of 8 cores.
 
@@ -7,7 +10,7 @@ Among 500, an honest node takes 6.5% of a core and a liar 4%, so 1,000 need abou
 
 The main job is `siege` with a third lying, and the settings of `init`. **The target is 400,000 relays. We ran 1,000,** since a node takes about 6% of a core, and we can borrow 2,048 cores at most.
 Each column is one run of `72dba1b5` with `-tags streams`: two epochs of 20 s, on seed 5801. [The lab's page](../docs/lab.md#where-the-time-goes) has the commands.
-The 20 machines are virtual, with EPYC processors of at least two kinds, and their tunnels took 36 to 39 of the cores. Only their runs had the audit.
+The 20 machines are virtual, with EPYC processors of at least two kinds, and their tunnels and kernels took 36 to 39 of the cores. Only their runs had the audit.
 
 Times are seconds since an item was offered to the holder that made it popular, for the typical item and the slowest 1%.
 
@@ -76,4 +79,108 @@ These are per cent of the time. A node is among the last if it scores items late
 - **Among 200 the nodes mostly sleep,** and an item waits for timers: its path's slot, the lead's beat, and a dozen ticks. The slowest 1% came at a change of jury, and waited for an honest rank to take the lead.
 - **The disk is not the cause.** We had guessed that scoring waits for a needless sync. A sync took 4 ms among 200, and the first node scored an item 10 ms after the first juror had its certificate.
 
+## What each change gained
+
+Simulations are `siege` among 100, with epochs of 12 s and hardly any flood, on seeds 1 to 4. They overstate the tail at a change of jury.
+
+| change | before | after | measured by |
+|---|--:|--:|---|
+| A juror fetches an announced proof at once. It had waited a round trip for its own path | p50 0.98 to 1.02 s; p99 2.19, 2.09, 1.65, 1.49 | 0.91 to 0.93; 2.04, 2.05, 1.48, 1.48 | simulation |
+| Then later ranks allow the lead 300 ms less | as above | p50 the same; 1.74, 1.80, 1.45, 1.45 | simulation |
+| Then a juror tells the lead of each proof that a member has sent it. That gains little alone, but is the ground for the shorter wait | as above | 0.90 to 0.92; 1.80, 1.60, 1.50, 1.36 | simulation |
+| Then a carrier passes reports on a round trip after its slot, and not four ticks | as above | 0.83 to 0.86; 1.80, 1.62, 1.56, 1.43 | simulation |
+| Those four together, in three sites | 1.46 to 1.50; 2.56, 2.65, 2.17, 2.24 | 1.33 to 1.36; 2.34, 2.15, 2.00, 2.12 | simulation |
+| Pages stay packed, and judging or shelving a report allocates less. The two commits were not timed apart | 4.78% of a core; 20.3 GB allocated | 4.45%; 11.6 GB | two networks of 42 side by side, once; a simulation of 63 |
+| **The node asks Linux for slices of 20 ms** | p50 3.4 s, p99 5.9; 3.50% of a core; stalled for 16% of the time | 1.9 s, 3.0; 3.16%; 1.6% | 750 with stamps on 32 cores, one run each |
+| The lab parses an update's certified items once | a sixth of the lab's CPU among 48 | not measured | its profile |
+
+The slice was the surprise. We had taken *stalled in a tick* for a plain want of CPU. But a tick that checks a certificate is longer than Linux's slice of 3 ms, so each hop of a listing waited twice for a core, and came back to cold caches.
+We did not measure what the longer slice costs a lookup on a machine that other programs fill.
+
+### What lost, or was not built
+
+| idea | result |
+|---|---|
+| Score before the update is synced | Not built: a sync takes 4 ms |
+| [Three times the garbage between collections](trials/more-garbage.patch) | 3.10% of a core against 3.16, for 11 MiB more. Among 1,000 the collector fell from 9 to 6 or fewer hundredths of a per cent, and page faults rose from 5 to 26, on commits a few apart |
+| Voters ask the proposer for a proof at once | Ballots were 25 ms shorter in the simulation, but the lead would serve more of the jury |
+| Later ranks propose as soon as the lead's beat omits an item | Not built. Voters wait 500 ms for the lead too, so by arithmetic it gains 100 ms at most |
+| Wake for work, and let heartbeats ride on other frames | Not built. Under load nearly every tick has frames, and waking is 0.1% of a core. An idle node was not measured again |
+| Check a certificate only when a lookup needs it, or a head has vouched for it | Not built: a peer would pass forged updates on, and one that is watched must check them all anyway |
+| A witness that spares the final exponentiation | Not built. It would save a third of a check, but we reckon that making it takes the proposer some 50 ms |
+
+## The second table
+
 **The second question for many machines.** Do the day's changes let 1,000 nodes with the settings of `init` keep every promise on the same 160 cores, in three runs? If so, what gives way first in a network three times as large?
+
+These are runs of `ef70fdca`, which also has others' work on [floods](junk.md) and [overload](overload-in-streams.md). The machines were new ones, and some lacked AVX-512, so the two tables are not of the same hardware.
+
+| | 1,000 on 160 cores | again | again | with stamps | 3,000 on 640 cores |
+|---|--:|--:|--:|--:|--:|
+| **scored by 95%**; the limit is 0.02 | 1.39, 2.77 | 1.71, 4.62 | 1.25, 1.98 | 1.24, 2.25 | 53, 72 |
+| **listed by 95%**; the limit is 7.5 | 9.4, 10.9 | 10.0, 12.9 | 9.1, 10.4 | 9.2, 10.6 | 55, 73 |
+| `saved`, p99 | 8.9 | 10.7 | 8.7 | 10.4 | 34 |
+| violations | none | **2 `stale`** | none | none | **all 6,836 items; 1,998 `stale`** |
+| the median machine busy (%) | 69 | 68 | 63 | 57 | 92 |
+| an honest node's CPU (%); the limit among 1,000 is 1.1 | 8.1 | 8.2 | 7.5 | 5.6 | 18 |
+
+The phases are those of the middle run, which is the first column:
+
+| phase | nodes | first | half | 90% | last |
+|---|--:|--:|--:|--:|--:|
+| posted by the lab | 4 | 0, 0.10 | 0, 0.16 | 0.13, 0.33 | 0.13, 0.35 |
+| on the holder's disk | 4 | 0, 0.12 | 0, 0.19 | 0.15, 0.67 | 0.15, 0.69 |
+| at the committee | 28 | 0.33, 0.82 | 0.77, 1.4 | 1.1, 2.0 | 1.2, 3.0 |
+| proof sent | 13 | 0.35, 0.89 | 0.75, 1.3 | 1.1, 9.1† | 1.1, 9.7† |
+| proof at the jury | 78 | 0.36, 0.91 | 0.58, 1.3 | 0.72, 3.0 | 0.86, 3.2 |
+| proposed | 97 | 0.69, 1.5 | 0.75, 1.9 | 0.95, 14† | 1.0, 14† |
+| certified | 97 | 1.2, 2.4 | 1.3, 3.1 | 1.5, 15† | 1.6, 16† |
+| scored | 667 | 1.2, 2.4 | 1.3, 2.6 | 1.4, 2.7 | 1.7, 3.5 |
+| listed | 667 | 8.9, 10.4 | 9.2, 10.7 | 9.4, 10.9 | 9.6, 11.1 |
+
+| mean ms until it is | posted | at the committee | proved | at the jury | proposed | certified | scored | buried (%) |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| all items | 114 | 205 | 24 | 14 | 336 | 475 | 229 | 50 |
+| the slowest 1% | 144 | 473 | 42 | 14 | 724 | **1,185** | 342 | 100 |
+| those of the worst run | 180 | 687 | 53 | 18 | 771 | **2,463** | 949 | 100 |
+
+| % of the time | lag (s) | computing | frames | CPU between ticks | stalled in a tick | woken late | asleep until its tick | a sync is open |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| the first 90% | 0 | 5.9 | 0.68 | 1.3 | 4.4 | 2.4 | 87 | 2.8 |
+| the last 10%, on 13 machines | 0.06 | 6.0 | 0.69 | 1.3 | 7.4 | 4.8 | 81 | 5.2 |
+| those of the worst run, on 6 | 0.39 | 6.9 | 0.69 | 1.2 | 18 | 7.0 | 67 | 11 |
+
+The last nodes did hardly more work than the rest, and waited longer for a core. The last items were buried, and waited for the slowest of the honest jurors.
+
+### On one machine of 32 cores
+
+No run had the audit. The last column is the core-seconds that the host withheld, which slows a full machine much.
+
+| nodes | commit | scored: p50; p99 (s) | violations | an ordinary node (%) | withheld |
+|---|---|---|---|---|---|
+| 500, seed 5802, in turn | `72dba1b5` | 11, 41, 11; 57, 60, 53 | 2,682 to 2,778 of 2,778 late, and nearly every node `stale` | 5.3, 5.2, 5.4 | 360, 516, 211 |
+| | `98b1f51e` | 4.4, 2.1, 2.8; 14.7, 5.1, 5.8 | 1 `count` and 1 `stale`; none; none | 4.4, 4.3, 4.4 | 582, 253, 238 |
+| 500, seed 5801 | `72dba1b5` | 4.3, 4.6; 7.3, 8.3 | none | 5.2, 5.2 | 1, 5 |
+| 600 | `9149a8c9` and both switches | 2.4; 33 | 1,626 late, 115 `stale`: nodes refused mail | 3.9 | 11 |
+| 600 | `0ed26824` | 2.0; 6.2 | none | 4.1 | 1 |
+| 700 | `0ed26824` | 12; 28 | 2,559 late, 12 `count`, 191 `stale` | 3.4 | 39 |
+| 750, stamps | `9149a8c9` and the slice | 1.9; 3.0 | none | 3.2 | 1 |
+| 850, stamps | `0ed26824` | 6.1; 26 | 381 late, 34 `count`, 167 `stale` | 3.2 | 106 |
+| 1,000, stamps | `9149a8c9` and both switches | 10; 50 | 4,474 late, 332 `count`, 667 `stale` | 2.9 | 3 |
+| 1,000, stamps | `0ed26824` | 19; 62 | 3,347 late, 690 `count`, 203 `stale` | 2.6 | 60 |
+| 200 | `9149a8c9` | 0.91; **1.46** | none | 5.2 | 6 |
+| 200, on [the manual's trace](../docs/performance.md#time-to-score) | `0ed26824` | 0.91, 0.88; **1.76, 1.59** | none | 4.7, 4.3 | 6, 1 |
+
+## What stands in the way
+
+- **Of 1.5 s among 200: one change of lead in an epoch.** In both runs of the manual's trace, the slowest 1% were all buried and came at t = 60 s, where a new jury begins. They waited 0.8 and 1.0 s to be proposed, and the mean item 0.24.
+  Simulations show a lying first rank there, which the next honest one must wait out. We expect that to be far under 1% of the items in epochs of five minutes, but have not run those.
+- **Of 1,000 on 32 cores: about two fifths of the CPU.** The machine holds while its nodes take some 26 cores, and 600 take that. With stamps 750 do.
+  Among 1,000 with stamps, an ordinary node's 2.5% is logic 0.66, pairings 0.39, Ed25519 0.39, memory and maps 0.37, and a long tail. No function of ours has a tenth.
+  With claims a node takes in twice the pages, and a juror spends 3.3% on verifying proofs. So the rest must come from moving and proving fewer reports, and not from tuning.
+- **Of twice the limit: timers.** Nodes sleep for nine tenths of the time. The slot, the beat and a dozen ticks are most of an item's 1.3 s, and each is there to save CPU.
+- **Of 3,000 nodes: verifying at the jury.** Jurors dropped 853,000 first proofs unverified, and a node took 18% of a core. No answer was wrong.
+  At that size claims are drawn, and by the core's own prices a draw costs seven signatures. That is our guess at the cause: we took no profile, and `tallylab time` had not finished that history after 150 s.
+  So we did not run 10,000, which would also have needed over 2,000 cores.
+
+The borrowed machines took 124 core-hours in all.
