@@ -57,7 +57,15 @@ Each has its version in its name, as a plea has, and a golden file.
 | before | 3.83 | 2.74 | 2.30 | 1.45 |
 | with the site's evidence and the history | 3.99 | 3.05 | 2.67 | 1.59 |
 
-So it had grown, by 4 to 16%. A message has some 200 keys, and each verdict was named in hex and dated, though nearly all are dropped. That is no longer done.
+So it had grown, by 4 to 16%. A message has some 200 keys, and each verdict was named in hex and dated, though nearly all are dropped. That is no longer done, and a key is made with one allocation.
+The second comparison has all of that, the new keys of spam reports, and other work on the node; what each change gained by itself was not measured there. The ranges are over the four runs.
+
+| | milter, new | milter, listed | scan port, new | scan port, listed |
+|---|--:|--:|--:|--:|
+| before | 4.12 (3.72 to 4.36) | 3.00 (2.88 to 3.19) | 2.57 (2.29 to 2.79) | 1.55 (1.37 to 1.57) |
+| at `ef70fdca` | 3.82 (3.53 to 4.30) | 2.90 (2.45 to 3.43) | 2.32 (2.16 to 2.46) | 1.55 (1.23 to 1.90) |
+
+That is no growth, and too noisy to call a gain. In the judge alone, `BenchmarkSite` puts the site's evidence at about 0.04 ms of 0.26, and a score with its record at 0.08 ms more; before only the one key's kind was worked out, that was 0.34.
 
 ## Mistakes
 
