@@ -1,0 +1,5 @@
+//go:build streams
+
+package juror
+
+const eager = true
