@@ -1,8 +1,8 @@
 # The plane of streams mends no wiped committee, and floods grow its heap (J210, M210)
 
-**Open,** and only under the build tag `streams`. Both must be closed before that becomes the default.
+**Both are mended.** They were only under the build tag `streams`. [What still stops the switch](../the-switch.md) has an entry of its own.
 
-**Found by** a model that ported the old plane's tests, and had not written the new one. No fix was tried.
+**Found by** a model that ported the old plane's tests, and had not written the new one.
 
 **J210** is [mended](../vouching.md#a-committee-that-has-lost-most-of-its-disks-j210) for one committee at a time. That left J220 and J221. When most of a committee lose their disks, its items' tallies are stale for a window, though every report is back. The old plane signs again within two epochs, since the twin vouches for the home.
 By reading: a member's statement falls only to what half of its own committee state, and a tally needs half of each of the item's six choices. So a wiped committee also costs the tallies of items whose home and twin are intact.
