@@ -57,6 +57,6 @@ CI had run only the ambushes and the plane's own tests under the tag. Running th
 
 A model that had not written these read them. It found no limit, seed or workload that differs from what ran under the tag, and [named the scenes that stage less](ported-tests.md) than they did in the old plane.
 
-Spreading first proofs in a jury with no wait broke two simulations of the old plane, `TestAJuryIsNarrowAgainSoonAfterACut` and `TestASliceListsDrawnClaims`. We did not trace why, and it is now on only under streams.
+Spreading first proofs in a jury with no wait broke three simulations of the old plane, `TestAJuryIsNarrowAgainSoonAfterACut`, `TestAFloodOfClaimsLeavesSlowPeersCurrent` and `TestASliceListsDrawnClaims`. We did not trace why, and it is now on only under streams.
 
 Two planted bugs were no longer caught with that change, since each depended on one lucky campaign. That is mended in both planes. "The counting window is too long" had also changed only a function that streams do not count by.
