@@ -266,11 +266,12 @@ type Status struct {
 	Listed         int               `json:"listed" doc:"Entries in the popular list."`
 	Held           int               `json:"held" doc:"Items that this peer holds."`
 	PendingReports int               `json:"pending_reports" doc:"Its own reports that are not yet saved."`
-	HeldBack       int               `json:"held_back" doc:"Those of them that wait to be sent, since the network cannot carry them yet."`
+	HeldBack       int               `json:"held_back" doc:"Those of them that are late, since the network has yet to carry them."`
 	Refusing       bool              `json:"refusing" doc:"It has no room for more mail, and answers 429; or that was so in the last 10 s."`
-	Pace           float64           `json:"pace" doc:"How many reports a second the network now takes from each peer."`
+	Pace           float64           `json:"pace" doc:"How many reports a second it now takes, beside light mail; 0 while it waits for its backlog."`
 	Tempo          float64           `json:"tempo" doc:"How many times longer than usual this node takes over its ticks and turns, to save CPU: from 1 to 4."`
 	TalliedReports int               `json:"tallied_reports" doc:"Others' reports that it keeps as a member."`
+	BudgetUsed     float64           `json:"budget_used" doc:"The share of its disk budget that reports take. At 0.875 it refuses mail."`
 	CatchingUp     bool              `json:"catching_up" doc:"As a member, it may lack saved reports, and signs no count."`
 	LogDamaged     bool              `json:"log_damaged" doc:"Its log was found damaged."`
 	DiskError      string            `json:"disk_error,omitempty" doc:"Why the node takes no observations and gives no receipts."`

@@ -1,5 +1,3 @@
-//go:build streams
-
 package e2e
 
 import (

@@ -168,7 +168,7 @@ func TestOldEpochsAreDropped(t *testing.T) {
 	n.awaitListed(0, m, threshold)
 	data := home.DataDir(n.node(0).Dir)
 	n.eventually(func() error {
-		if s := n.current(0); s.Listed+s.Held+s.PendingReports > 0 || s.TalliedReports > 0 && !hasShelves {
+		if s := n.current(0); s.Listed+s.Held+s.PendingReports > 0 {
 			return fmt.Errorf("still in memory: %+v", s)
 		}
 		files, err := os.ReadDir(data)
@@ -182,7 +182,7 @@ func TestOldEpochsAreDropped(t *testing.T) {
 			if f.Name() == wal.RingName { // It has a fixed size, and is of no epoch.
 				continue
 			}
-			if hasShelves && (strings.HasSuffix(f.Name(), ".shelf") || strings.HasSuffix(f.Name(), ".v5.log")) {
+			if strings.HasSuffix(f.Name(), ".shelf") || strings.HasSuffix(f.Name(), ".v5.log") { // Shelves outlast their epochs, until the horizon.
 				continue
 			}
 			digits, _, _ := strings.Cut(f.Name(), "-")

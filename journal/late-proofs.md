@@ -1,6 +1,6 @@
 # Late proofs
 
-**The problem.** Evidence expired by the clock, whether or not a jury had judged it: in [an overload](bugs/saved-reports-expired-unlisted.md), [a split](bugs/a-count-completed-in-a-split-needed-its-holder.md) and [a stall](bugs/a-stalled-jury-was-forgotten.md). [The prover's page](../docs/protocol-prover.md#debts) has the rules that we chose. Of the options below, only those with figures were built.
+**The problem.** Evidence expired by the clock, whether or not a jury had judged it: in [an overload](bugs/saved-reports-expired-unlisted.md), [a split](bugs/a-count-completed-in-a-split-needed-its-holder.md) and [a stall](bugs/a-stalled-jury-was-forgotten.md). The prover's page has the rules that we chose. Of the options below, only those with figures were built.
 
 ## Who keeps the evidence
 

@@ -3,7 +3,7 @@
 **The problem.** A holder had probes after a receipt, rounds of sums, sweeps by name, and slides, each with its own state.
 Among 1,000 peers they made some 2,400 routed messages a second at each, by arithmetic, and 21 to 23 kB/s of bodies, as measured.
 
-**The rule.** A probe is answered only if something is wrong, and each of the three answers has one remedy: see [the protocol](../docs/protocol-holder.md#repair).
+**The rule.** A probe is answered only if something is wrong, and each of the three answers has one remedy: see the protocol.
 The ways are those of before, so [the odds](../docs/security.md#a-stranded-holder) are too.
 
 | change | what it deleted |

@@ -4,7 +4,7 @@
 as did every other member that the retry reached, and the twin as well. Members also raced for each report, and needed a second mode, standing back, for when they overlapped.
 Under `siege`, retries and copies took twice the bytes that they did under `steady`. And batching was the limit that lost a large relay's reports ([N80](bugs/default-sizes-and-three-keys.md)).
 
-**The rule.** [The protocol](../docs/protocol-member.md) has it in full.
+**The rule.** The protocol has it in full.
 
 - The member on the holder's own path batches a report. The others' copies are spares, and always wait. That is standing back without the mode.
 - Members sign seals, which name batches. In its turn a member seals all the batches for which it owes receipts, whoever made them.

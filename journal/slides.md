@@ -6,7 +6,7 @@ Two rules had been added for failed keepers, and each judged a whole committee: 
 
 **The rule.** Judge each path apart. On a path, a report has one more keeper for as long as the last one's member is silent.
 Liars can answer for the dead only on the paths that they are on, and all of an item's holders find the same members silent, so their reports meet.
-A slide is a sweep like those that mend a sum that differs, so it needs no message or ration of its own. [The protocol](../docs/protocol-holder.md#repair) has it in full.
+A slide is a sweep like those that mend a sum that differs, so it needs no message or ration of its own. The protocol has it in full.
 
 | option | outcome |
 |---|---|

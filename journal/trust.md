@@ -4,7 +4,7 @@
 That was a quarter to a third of a node's CPU. But four reports in five are of mail that nobody else gets, and are never counted.
 
 **The rule.** Carriers and members take reports on trust, and verify a secret one in 32. A lane that brings one forgery is never trusted again.
-A member verifies what it counts, and what it sends of its own: batches, shares, proofs, answers and hand-overs. [The protocol](../docs/protocol-member.md) has it in full, and `member/trust.go` the code.
+A member verifies what it counts, and what it sends of its own: batches, shares, proofs, answers and hand-overs. The protocol has it in full, and `member/trust.go` the code.
 Trust ends for a holder who is out of room, so all the rooms and bounds of a flood are as they were. At first it ended for the whole epoch, which made [a cliff](bugs/full-machines-list-little.md#a-cliff-at-four-times-the-planned-mail).
 
 | option | outcome |

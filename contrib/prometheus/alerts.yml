@@ -59,11 +59,11 @@ groups:
         annotations:
           summary: The network cannot carry this node's mail as fast as it comes, so it counts late. Run tallyfold doctor.
 
-      - alert: TallyfoldMailExpiringUnsent
-        expr: increase(tallyfold_reports_expired_unsent_total[15m]) > 0
+      - alert: TallyfoldDiskBudgetFilling
+        expr: tallyfold_budget_used > 0.75
         labels: {severity: critical}
         annotations:
-          summary: Mail was held back until it could no longer count. Run tallyfold doctor.
+          summary: Reports take most of their disk budget, and the node will soon refuse mail. Run tallyfold doctor.
 
       - alert: TallyfoldRefusingMail
         expr: rate(tallyfold_observations_refused_total[5m]) > 0

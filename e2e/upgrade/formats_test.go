@@ -165,7 +165,7 @@ func eachFormatIsWrittenAsItsGoldenFileHasIt(t *testing.T, release string) {
 func TestEachMarkHasAGoldenFile(t *testing.T) {
 	for format, version := range home.Formats() {
 		mark := fmt.Sprint(format, " ", version)
-		if !slices.ContainsFunc(goldenFiles, func(g golden) bool { return g.mark == mark }) {
+		if fmt.Sprint("testdata/", format, "-", version) != goldenShelves && !slices.ContainsFunc(goldenFiles, func(g golden) bool { return g.mark == mark }) {
 			t.Errorf("%q has none", mark)
 		}
 	}

@@ -49,7 +49,7 @@ func (n *network) importFrom(fs wal.FS, m machine) (got imported, records []wire
 	n.must(err)
 	keys, err := home.ReadKeys(n.dir(m))
 	n.must(err)
-	log, err := wal.OpenShelved(fs, g.ID())
+	log, err := wal.Open(fs, g.ID())
 	if err != nil {
 		return got, nil, err
 	}
@@ -115,7 +115,7 @@ func TestEveryReportAndReceiptOfAnOldLogReachesAShelf(t *testing.T) {
 			for _, r := range reportsWithin(record.Body, n.genesis().Start, said.Killed) {
 				found[plane.NameOf(r)] = true
 				e, shelved := got.entries[plane.NameOf(r)]
-				if !shelved || !e.Kept || record.Kind.In(wire.Observation, wire.Retries) && !plane.IsOwn(e) {
+				if !shelved || !e.Kept || record.Kind.In(wire.Observation, importer.ArrearsRecord) && !plane.IsOwn(e) {
 					n.Errorf("%s's report in a record of %v is shelved as %+v", m.name, record.Kind, e)
 				}
 			}
@@ -162,7 +162,7 @@ func goldenEntry(i int) shelf.Entry {
 }
 
 func openShelves(n *network, fs wal.FS) (*wal.Log, *shelf.Store) {
-	log, err := wal.OpenShelved(fs, [32]byte{1})
+	log, err := wal.Open(fs, [32]byte{1})
 	n.must(err)
 	n.Cleanup(func() { log.Close() })
 	log.SetSecret("GOLDENSECRET")

@@ -65,12 +65,12 @@ func (o initOptions) foundingSizes(peers int) (roster.Sizes, error) {
 func describeWindow(out io.Writer, s roster.Sizes, peers int) {
 	chosen, longest := s.Window.Chosen(), s.LongestWindow(peers)
 	length, planned := "one epoch", fmt.Sprintf("%d messages a day at each relay", cmp.Or(s.Window.DailyMail, roster.DefaultDailyMail)/keysPerMessage)
-	if min(chosen, longest) > 0 {
-		length = roster.FormatWindow(min(chosen, longest))
+	if chosen > 0 {
+		length = roster.FormatWindow(chosen)
 	}
 	switch fmt.Fprintf(out, "  copies count together for a window of %s", length); {
 	case chosen > longest:
-		fmt.Fprintf(out, ", since %v\n", s.CheckWindow(peers))
+		fmt.Fprintf(out, ", but %v\n", s.CheckWindow(peers))
 	case longest == 0:
 		fmt.Fprintln(out, ", the longest that these sizes allow")
 	case chosen == longest:

@@ -47,18 +47,6 @@ func Open(t *testing.T, bug, reason string) bool {
 	return true
 }
 
-// OpenInOldPlane is Open for a bug that the new counting plane mends. Under the build tag streams the test must simply pass.
-func OpenInOldPlane(t *testing.T, bug, reason string) bool {
-	t.Helper()
-	return oldPlane && Open(t, bug, reason)
-}
-
-// OpenInStreams is Open for a bug that only the new counting plane has. In the default build the test must simply pass.
-func OpenInStreams(t *testing.T, bug, reason string) bool {
-	t.Helper()
-	return !oldPlane && Open(t, bug, reason)
-}
-
 // child is this test program, told to run t alone, with the flags that the package's tests define.
 func child(t *testing.T) *exec.Cmd {
 	var levels []string

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/core/arrears"
+	"tallyfold.org/tallyfold/internal/node/importer"
 	"tallyfold.org/tallyfold/internal/node/mark"
 	"tallyfold.org/tallyfold/internal/node/wal"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -103,7 +103,7 @@ func (l *peerLog) seal() {
 }
 
 func (l *peerLog) Append(epoch uint64, record []byte) (offset int64, err error) {
-	if m, err := wire.Decode(record); err == nil && !m.Kind.In(wire.Window, arrears.Note) {
+	if m, err := wire.Decode(record); err == nil && !m.Kind.In(importer.WindowRecord, importer.ArrearsRecord) {
 		l.version.Store(max(l.version.Load(), m.Version))
 		l.present.Store(max(l.present.Load(), epoch))
 	}

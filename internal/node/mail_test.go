@@ -53,7 +53,7 @@ func (tr *trial) replays(node int, part []byte) (found bool) {
 	for _, file := range slices.Concat([]string{filepath.Join(home.DataDir(dir), wal.RingName)}, files, shelved) {
 		tr.must(os.WriteFile(filepath.Join(copied, filepath.Base(file)), rulestest.Must(os.ReadFile(file)), 0o600))
 	}
-	log := rulestest.Must(wal.OpenShelved(wal.OS(copied), rulestest.Must(home.ReadGenesis(dir)).ID()))
+	log := rulestest.Must(wal.Open(wal.OS(copied), rulestest.Must(home.ReadGenesis(dir)).ID()))
 	defer log.Close()
 	rulestest.Must(log.Replay(func(_ uint64, _ int64, record []byte) { found = found || bytes.Contains(record, part) }))
 	shelves := rulestest.Must(shelf.Open(store.New(log)))

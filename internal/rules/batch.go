@@ -51,15 +51,6 @@ func NewBatch(reports []evidence.Report) (*Batch, error) {
 	return b, nil
 }
 
-// ReadBatch reads the body of a Batch message.
-func ReadBatch(body []byte) (*Batch, error) {
-	reports, err := evidence.Unpack(body)
-	if err != nil {
-		return nil, err
-	}
-	return NewBatch(reports)
-}
-
 // Pledges says whether the i'th of a batch's reports is pledged by the one after it.
 func Pledges(reports []evidence.Report, i int) bool {
 	return i+1 < len(reports) && bytes.Equal(reports[i].Evidence, reports[i+1].Evidence)

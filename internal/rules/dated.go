@@ -1,5 +1,3 @@
-//go:build streams
-
 package rules
 
 // This file says which reports are true. A report is so for ever, under the roster of its date, however late it comes.

@@ -23,28 +23,6 @@ func (v *Version) overdue(s Signing) (lost roster.FormerKey, is bool) {
 	return lost, is && v.Reach() >= Hold && s.Dated < lost.Until+max(v.Reach(), Handover)
 }
 
-// IsOverdue says whether a true report is dated after its holder had lost its key.
-func (v *Version) IsOverdue(s Signing) bool {
-	_, is := v.overdue(s)
-	return is
-}
-
-// mayBeFiled says whether a true report can get receipts under this version. An overdue stamp can, once its holder is back to renew it.
-func (v *Version) mayBeFiled(r evidence.Report) bool {
-	return v.Roster.Former == nil || r.Renewed() && r.Item.Scheme() != evidence.Claim || !v.IsOverdue(v.SigningOf(r.Original()))
-}
-
-// AsOverdue returns a claim as this version takes it if its holder signed it with a key that it did not yet know it had lost.
-// It verifies nothing, and returns false if the holder had lost none.
-func (v *Version) AsOverdue(r evidence.Report) (evidence.Report, bool) {
-	if v.Roster.Former == nil || r.Item.Scheme() != evidence.Claim || r.Source() != 0 {
-		return r, false
-	}
-	marked := r.UnderFormerKey()
-	_, may := v.overdue(v.SigningOf(marked))
-	return marked, may
-}
-
 // outlivesKey says whether a true claim is of no use to a proof of an epoch, since its key has left the roster.
 // Such a key may be anyone's, and can sign with any date. The bar allows for that only while it lingers.
 func (v *Version) outlivesKey(s Signing, countedIn uint64) bool {

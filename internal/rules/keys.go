@@ -1,5 +1,3 @@
-//go:build streams
-
 package rules
 
 // This file is the history of a peer's keys, as far as a version knows it: from the former keys that its roster names, and from the rosters before.

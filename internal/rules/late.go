@@ -1,11 +1,8 @@
 package rules
 
-// This file is about proofs that a jury hears after their epoch has closed. See docs/protocol-prover.md.
+// This file is about proofs that a jury hears after their epoch has closed. See docs/protocol-proving.md.
 
 import (
-	"github.com/samber/lo"
-
-	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -40,28 +37,4 @@ func (v *Version) takingFrom(epoch uint64) *Version {
 	late := *v
 	late.judged = max(1, epoch)
 	return &late
-}
-
-func (v *Version) takesLate(dated uint64) bool { return v.judged != 0 && dated >= v.judged }
-
-// TrueIn returns those of a proof's reports that are true, and count in its epoch.
-func (v *Version) TrueIn(p Proof) []evidence.Report {
-	truths := v.judging(p).Truths(p.Reports)
-	return lo.Filter(p.Reports, func(r evidence.Report, i int) bool {
-		return truths[i] && v.Counts(v.EpochOf(r.Original()), p.CountedIn)
-	})
-}
-
-// StillProving returns a late proof's reports, without the claims that the bar does not allow for: most of all, those of keys that have long left the roster.
-func (v *Version) StillProving(p Proof) []evidence.Report {
-	if p.Item.Scheme() != evidence.Claim {
-		return p.Reports
-	}
-	return lo.Filter(p.Reports, func(r evidence.Report, _ int) bool {
-		s := v.SigningOf(r)
-		then, _ := v.firstKey(s)
-		now, _ := v.Roster.Key(v.Roster.LatestID(s.Holder))
-		allowedFor := then == now || s.Dated+lingers > p.HeardIn || v.Policy().Trusts(genesis.AnyClaims)
-		return allowedFor && !v.outlivesKey(s, p.HeardIn) && !v.JoinedAfter(s.Scheme, s.Holder, p.CountedIn)
-	})
 }

@@ -45,7 +45,7 @@ func TestTheFormOfABatch(t *testing.T) {
 		{nil, false}, {r, true}, {[]evidence.Report{r[1], r[0]}, false},
 		{slices.Repeat(r[:1], rules.MaxBatchReports), true}, {slices.Repeat(r[:1], rules.MaxBatchReports+1), false},
 	} {
-		if _, err := rules.ReadBatch(evidence.PackAll(tc.reports)); (err == nil) != tc.valid {
+		if _, err := rules.NewBatch(tc.reports); (err == nil) != tc.valid {
 			t.Errorf("%d reports: %v", len(tc.reports), err)
 		}
 	}
@@ -118,10 +118,11 @@ func FuzzReadReceipt(f *testing.F) {
 	})
 }
 
-func FuzzReadBatch(f *testing.F) {
+func FuzzNewBatch(f *testing.F) {
 	f.Add(evidence.PackAll(batchOf(3).Reports))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		b, err := rules.ReadBatch(body)
+		reports, _ := evidence.Unpack(body)
+		b, err := rules.NewBatch(reports)
 		if err != nil {
 			return
 		}
@@ -130,7 +131,7 @@ func FuzzReadBatch(f *testing.F) {
 				t.Errorf("%+v is not under the root", in)
 			}
 		}
-		passes(small, filing(small, 1, b.Reports...))
+		small.Truths(b.Reports)
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
-	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
@@ -23,15 +22,7 @@ var (
 	item = rulestest.Item(1)
 )
 
-func unknown(uint64, evidence.Report) bool { return false }
-
-func filing(n *rulestest.Network, epoch uint64, reports ...evidence.Report) rules.Filing {
-	return rules.Filing{Epoch: epoch, Committee: n.Assign(reports[0].Item).Home, Reports: reports}
-}
-
-func passes(n *rulestest.Network, f rules.Filing) bool {
-	return n.VerifyFilings([]rules.Filing{f}, unknown)[0].Valid()
-}
+func passes(n *rulestest.Network, r evidence.Report) bool { return n.Truths([]evidence.Report{r})[0] }
 
 // signed returns holder 3's report, with evidence that anyone has signed.
 func signed(n *rulestest.Network, key *sig.PrivateKey, item evidence.Item, terms evidence.Terms) evidence.Report {
@@ -42,7 +33,7 @@ func TestEveryWayInWhichAReportIsFalse(t *testing.T) {
 	n, claimed := small, rulestest.ItemOf(evidence.Claim, 1)
 	stamp, claim, terms := n.Report(item, 3, 1), n.Report(claimed, 3, 1), evidence.Terms{Date: rulestest.Start}
 	for _, r := range []evidence.Report{stamp, claim, signed(n, n.Founded.Source, item, terms)} {
-		if err := n.CheckEvidence(r); err != nil || !passes(n, filing(n, 1, r)) || n.CheckCounted(1, []evidence.Report{r}) != nil {
+		if err := n.CheckEvidence(r); err != nil || !passes(n, r) || n.CheckCounted(1, []evidence.Report{r}) != nil {
 			t.Fatalf("a true %v is refused: %v", r.Item.Scheme(), err)
 		}
 	}
@@ -61,7 +52,7 @@ func TestEveryWayInWhichAReportIsFalse(t *testing.T) {
 		"a date before the first epoch":  n.ReportAt(item, 3, rulestest.Start.Add(-time.Millisecond)),
 		"another network's, by its keys": signed(sampled, n.Founded.Source, item, terms),
 	} {
-		if n.CheckEvidence(r) == nil || passes(n, filing(n, 1, r)) || n.CheckCounted(1, []evidence.Report{r}) == nil {
+		if n.CheckEvidence(r) == nil || passes(n, r) || n.CheckCounted(1, []evidence.Report{r}) == nil {
 			t.Errorf("%s is taken", name)
 		}
 	}
@@ -87,13 +78,12 @@ func TestASchemeMustBeInGenesis(t *testing.T) {
 	}
 }
 
-func TestAReportCountsInTwoEpochsAndIsFiledUnderOne(t *testing.T) {
+func TestAReportCountsInTwoEpochs(t *testing.T) {
 	for _, at := range []time.Time{small.Genesis.StartOf(5), small.Genesis.StartOf(6).Add(-time.Millisecond)} {
 		r := small.ReportAt(item, 3, at)
 		for epoch := range uint64(9) {
-			counts, filed := small.CheckCounted(epoch, []evidence.Report{r}) == nil, passes(small, filing(small, epoch, r))
-			if counts != (epoch == 5 || epoch == 6) || filed != (epoch == 5) {
-				t.Errorf("a report of %v, in epoch %d: counts %v, filed %v", at, epoch, counts, filed)
+			if counts := small.CheckCounted(epoch, []evidence.Report{r}) == nil; counts != (epoch == 5 || epoch == 6) {
+				t.Errorf("a report of %v, in epoch %d: counts %v", at, epoch, counts)
 			}
 		}
 	}
@@ -103,40 +93,16 @@ func TestOnlyLowTicketsCount(t *testing.T) {
 	for ticket, want := range map[evidence.Ticket]bool{0: true, 1<<31 - 1: true, 1 << 31: false} {
 		r := signed(sampled, sampled.Founded.Source, item, evidence.Terms{Date: rulestest.Start, Ticket: ticket})
 		counts := sampled.CheckCounted(1, []evidence.Report{r}) == nil
-		if sampled.CheckEvidence(r) != nil || counts != want || passes(sampled, filing(sampled, 1, r)) != want {
+		if sampled.CheckEvidence(r) != nil || counts != want || passes(sampled, r) != want {
 			t.Errorf("at a rate of a half, ticket %d counts: %v", ticket, counts)
 		}
 	}
 }
 
-func TestAFilingBelongsAtItsHomeAndFallbacksOnly(t *testing.T) {
-	f, taken := filing(small, 1, small.Report(item, 3, 1)), 0
-	for f.Committee = range small.Layout.Committees() {
-		if passes(small, f) {
-			taken++
-		}
-	}
-	if taken != 1+rules.Fallbacks {
-		t.Errorf("%d committees take it", taken)
-	}
-}
-
-func TestAFalseFilingSinksOnlyItself(t *testing.T) {
+func TestAFalseReportSinksOnlyItself(t *testing.T) {
 	r := small.Reports(item, 3, 1)
-	filings := []rules.Filing{filing(small, 1, r[0]), filing(small, 1, r[1], rulestest.Forged(r[2])), {Epoch: 1}, filing(small, 1, r[1:]...)}
-	for i, verdict := range small.VerifyFilings(filings, unknown) {
-		if want := i == 0 || i == 3; verdict.Valid() != want {
-			t.Errorf("filing %d: valid is %v", i, verdict.Valid())
-		} else if want && (verdict.Epoch() != 1 || len(verdict.Reports()) != len(filings[i].Reports)) {
-			t.Errorf("filing %d became %+v", i, verdict)
-		}
-	}
-}
-
-func TestAKnownReportIsNotVerifiedAgain(t *testing.T) {
-	f := filing(small, 1, rulestest.Forged(small.Report(item, 3, 1)))
-	if !small.VerifyFilings([]rules.Filing{f}, func(uint64, evidence.Report) bool { return true })[0].Valid() {
-		t.Error("its signature was checked")
+	if got := small.Truths([]evidence.Report{r[0], rulestest.Forged(r[1]), r[2]}); !slices.Equal(got, []bool{true, false, true}) {
+		t.Errorf("the verdicts are %v", got)
 	}
 }
 

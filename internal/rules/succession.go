@@ -143,14 +143,3 @@ func (v *Version) laterKey(s Signing) (key sig.PublicKey, takes bool) {
 	key, takes = later.Key(s.Holder)
 	return key, takes && key != first && v.takesLater(s.Dated, later)
 }
-
-// AwaitsSuccessor says whether some reports cannot be judged without a roster that is not yet known. Their sender may have that, and be honest.
-func (v *Version) AwaitsSuccessor(reports ...evidence.Report) bool {
-	latest := v.Roster
-	if len(v.Later) > 0 {
-		latest = v.Later[len(v.Later)-1]
-	}
-	return slices.ContainsFunc(reports, func(r evidence.Report) bool {
-		return r.Item.Scheme() == evidence.Claim && (r.Holder >= latest.NextID || evidence.KeyAhead(evidence.Claim, r.Original().Source()) > len(v.Later))
-	})
-}

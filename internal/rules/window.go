@@ -1,10 +1,8 @@
 package rules
 
-// This file is what a counting window of more than one epoch changes. See docs/protocol-window.md.
+// This file is what a counting window of more than one epoch changes. See docs/window.md.
 
 import (
-	"errors"
-
 	"github.com/samber/lo"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -40,36 +38,9 @@ func (v *Version) rosterOf(epoch uint64) *roster.Roster {
 // Fresh says whether a report that counts in an epoch is dated in that one, or the one before.
 func (v *Version) Fresh(r evidence.Report, epoch uint64) bool { return v.EpochOf(r)+Hold > epoch }
 
-// Renews says whether a report of one epoch may be renewed in another: it is no longer fresh, and can still list something.
-func (v *Version) Renews(dated, epoch uint64) bool {
-	return dated+Hold <= epoch && epoch-dated < max(MaxLate, v.Reach())
-}
-
 // Lapsed says whether a report is a renewal that outlasts its original. It only carries that to its committees, and is in no count or proof itself.
 func (v *Version) Lapsed(r evidence.Report) bool {
 	return r.Renewed() && !v.Counts(v.EpochOf(r.Original()), v.EpochOf(r)+Hold-1)
-}
-
-// CountedAs returns the epoch with whose reports one is counted.
-func (v *Version) CountedAs(r evidence.Report) uint64 {
-	if v.Lapsed(r) {
-		return v.EpochOf(r.Original())
-	}
-	return v.EpochOf(r)
-}
-
-// renewer checks all of a renewal but its signature and its original's, and returns the key that must have made it.
-func (v *Version) renewer(r evidence.Report) (sig.PublicKey, error) {
-	original, holder := r.Original(), r.Holder
-	if r.Item.Scheme() != evidence.Claim { // A relay that has come back can sign its claims anew, but not its stamps.
-		holder = v.Roster.LatestID(holder)
-	}
-	key, enrolled := v.HolderKey(holder, v.EpochOf(r))
-	if !enrolled || !v.Renews(v.EpochOf(original), v.EpochOf(r)) || r.Ticket() != evidence.Ticket(original.Source()) {
-		return key, errors.New("the renewal does not fit its report")
-	}
-	_, err := v.Lately(original).signer(original)
-	return key, err
 }
 
 // Payer returns the name under which a holder pays for a report. Anyone can replay an old report, and a liar can backdate one.

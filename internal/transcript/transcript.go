@@ -28,13 +28,9 @@ var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
 // Verbs is what a transcript can ask for.
 type Verbs map[string]func(*Command)
 
-// Run plays each transcript, on verbs of its own from start. They are in testdata, and in any folders of it that are named.
-func Run(t *testing.T, start func() Verbs, folders ...string) {
-	var paths []string
-	for _, folder := range append(folders, "") {
-		found, _ := filepath.Glob(filepath.Join("testdata", folder, "*.txt"))
-		paths = append(paths, found...)
-	}
+// Run plays each transcript, on verbs of its own from start. They are in testdata.
+func Run(t *testing.T, start func() Verbs) {
+	paths, _ := filepath.Glob(filepath.Join("testdata", "*.txt"))
 	if len(paths) == 0 {
 		t.Fatal("there are no transcripts in testdata")
 	}

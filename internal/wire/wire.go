@@ -24,11 +24,11 @@ type Kind byte
 // The kinds, in the order in which a fingerprint meets them.
 const (
 	Observation Kind = iota + 1 // a peer's own report; only in its log
-	Reports                     // reports on their first way to a committee
-	Retries                     // reports whose holder is waiting for a receipt
-	Copies                      // reports that need no haste: their holder has a receipt
-	Share                       // reports that a member shows its mates ahead of any batch
-	Batch                       // reports for every member to store
+	Page                        // rows of a stream
+	Ask                         // reports whose holder wants a receipt
+	Bodies                      // the reports that a follower wanted
+	Hello                       // begins a follower's session, with its cursors
+	Level                       // says that a follower has been served all of the window
 	Signature                   // a member's signature on a seal
 	Receipt                     // a majority of those, for one holder
 	Proof                       // as many reports of one item as a listing takes
@@ -46,39 +46,37 @@ const (
 	Heartbeat // shows that a link works both ways
 	Roster    // a roster version, as its difference from the one before; empty, it asks for one
 
-	Probe   // asks a member whether it has some of a holder's reports
-	Missing // says that it does not, or is down
+	Ack     // gives a stream credit
+	Want    // names of reports that a follower lacks
 	Offer   // the entry and holders of a long proof
 	Request // the item of an offered proof that a juror wants
-	Roll    // asks a mate to announce at once all that it has; or says that it has done so
+	_       // not used
 
 	Head      // a head for the witnesses to vote on
 	HeadVotes // the votes of a witness, or of some in one committee
 
-	Seal // the roots of batches that a member wants its mates to sign for
-
-	Window // asks for reports that are no longer fresh, or gives them
+	Seal // the names of reports that a member wants its mates to sign for
 
 	// Kinds is one more than the last kind.
 	Kinds
 )
 
 var kindNames = [Kinds]string{
-	"", "observation", "reports", "retries", "copies", "share", "batch", "signature", "receipt",
+	"", "observation", "page", "ask", "bodies", "hello", "level", "signature", "receipt",
 	"proof", "recount", "proposal", "vote", "update", "announce", "fetch", "summary", "inventory",
-	"question", "answer", "heartbeat", "roster", "probe", "missing", "offer", "request", "roll",
-	"head", "head_votes", "seal", "window",
+	"question", "answer", "heartbeat", "roster", "ack", "want", "offer", "request", "",
+	"head", "head_votes", "seal",
 }
 
+// Known says whether the protocol has a kind.
+func (k Kind) Known() bool { return k < Kinds && kindNames[k] != "" }
+
 func (k Kind) String() string {
-	if k == 0 || k >= Kinds {
+	if !k.Known() {
 		return fmt.Sprintf("kind_%d", byte(k))
 	}
 	return kindNames[k]
 }
-
-// Lazy says whether a routed message of this kind may wait, at each hop, for the link's next frame.
-func (k Kind) Lazy() bool { return k == Copies || k == Probe || k == Missing }
 
 // In says whether a kind is one of some.
 func (k Kind) In(kinds ...Kind) bool { return slices.Contains(kinds, k) }

@@ -14,7 +14,7 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-var plain = wire.Message{Kind: wire.Batch, Period: wire.Period{Version: 1, Epoch: 300}, Body: []byte{0xab, 0xcd}}
+var plain = wire.Message{Kind: wire.Level, Period: wire.Period{Version: 1, Epoch: 300}, Body: []byte{0xab, 0xcd}}
 
 func unhex(s string) []byte {
 	b, err := hex.DecodeString(strings.ReplaceAll(s, " ", ""))

@@ -9,6 +9,6 @@ With the window's memory cut to 2,000 reports, among seven, 139 of 200 were lost
 
 **A wrong guess.** Our first two scenes at the true size passed, though the window was full and dropping reports. Shares are given anew for each twenty-fourth of the window, and the campaigns had come early in one.
 
-**Test.** `TestAReportBeyondItsShareAwaitsThoseThatCameWithIt`, in `internal/core/window`, is expected to fail. The scene on whole peers takes 7 GB, so it is [a patch](../trials/full-window.patch) until a test can give a peer less room.
+**Test.** `TestAReportBeyondItsShareAwaitsThoseThatCameWithIt`, in `internal/core/window`, is expected to fail. The scene on whole peers takes 7 GB, so it was kept only as a patch.
 
 **Not fixed here.** A member cannot keep what it has no room for. The holder must keep it, or refuse the mail, as in [the counting plane of streams](../../docs/protocol-counting.md). The scene passes in that build.

@@ -18,7 +18,7 @@ The same follows an outage in which no jury works until the last report is old.
 
 None of these was built.
 
-**Fix.** The holder [renews](../../docs/protocol-window.md#renewals) the report: it signs the old evidence with today's date. That makes a proof fresh, is paid for in the holder's own name, and counts only as the old evidence does.
+**Fix.** The holder renews the report: it signs the old evidence with today's date. That makes a proof fresh, is paid for in the holder's own name, and counts only as the old evidence does.
 We had expected to change proofs, pages and the log. But as one more form of evidence, a renewal gets paths, receipts and retries as it is, and provers and jurors did not change.
 
 **Cost.** A liar that was among a lapsed campaign's holders can have it listed again, within the ration, as it already could with a claim. In a long cut a holder signs its backlog again every third epoch.

@@ -1,6 +1,6 @@
 # Saved reports expired unlisted (L130 a2)
 
-**Fixed,** within [the limits of a debt](../../docs/protocol-prover.md#debts).
+**Fixed,** within the limits of a debt.
 
 **Found by** a model that overloaded small networks, and had not written the code.
 

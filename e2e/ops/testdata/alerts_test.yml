@@ -19,7 +19,7 @@ tests:
       - {series: 'tallyfold_queue_dropped_total{job="tallyfold", instance="well", queue="reports"}', values: '0x28 90x12'}
       - {series: 'tallyfold_observations_refused_total{job="tallyfold", instance="well"}', values: '0x40'}
       - {series: 'tallyfold_held_back_reports{job="tallyfold", instance="well"}', values: '0x30 700 0x10'}
-      - {series: 'tallyfold_reports_expired_unsent_total{job="tallyfold", instance="well"}', values: '0x40'}
+      - {series: 'tallyfold_budget_used{job="tallyfold", instance="well"}', values: '0.4x40'}
       - {series: 'process_start_time_seconds{job="tallyfold", instance="well"}', values: '1x20 2x20'}
 
       - {series: 'up{job="tallyfold", instance="sick"}', values: '1x20 0x20'}
@@ -35,7 +35,7 @@ tests:
       - {series: 'tallyfold_queue_dropped_total{job="tallyfold", instance="sick", queue="reports"}', values: '0+90x40'}
       - {series: 'tallyfold_observations_refused_total{job="tallyfold", instance="sick"}', values: '0+90x40'}
       - {series: 'tallyfold_held_back_reports{job="tallyfold", instance="sick"}', values: '700x40'}
-      - {series: 'tallyfold_reports_expired_unsent_total{job="tallyfold", instance="sick"}', values: '0+90x40'}
+      - {series: 'tallyfold_budget_used{job="tallyfold", instance="sick"}', values: '0.8x40'}
       - {series: 'process_start_time_seconds{job="tallyfold", instance="sick"}', values: '0+1x40'}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertstate="firing"})

@@ -134,7 +134,7 @@ func (s sizing) with(c Change) (sizing, error) {
 	usual := s.Usual(s.peers)
 	usual.Window = sizes.Window
 	if fits := max(s.epoch, sizes.LongestWindow(s.peers)); fits < min(s.window, usual.LongestWindow(s.peers)) {
-		return s, fmt.Errorf("that would cut the counting window, and drop saved reports; if you mean it, first vote for `window %s`", roster.FormatWindow(fits))
+		return s, fmt.Errorf("the counting window would then not fit the members; if you mean it, first vote for `window %s`", roster.FormatWindow(fits))
 	}
 	return s, nil
 }

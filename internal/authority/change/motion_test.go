@@ -24,8 +24,17 @@ func TestThresholdsOutlastAVersionThatTheyDoNotSuit(t *testing.T) {
 	}
 }
 
+// busyNetwork plans for so much mail that a week of it does not fit.
+func busyNetwork(t *testing.T) *authoritytest.World {
+	w, mail := authoritytest.New(t, 1, 50), change.Change{Kind: change.SetSize, Size: "daily_mail", Number: 60_000}
+	outcome, err := w.Count(change.Bundle([]change.Ballot{w.Sign(w.Authorities[0], change.Ballot{Changes: []change.Change{mail}})}))
+	authoritytest.Check(t, err)
+	w.Base = change.NewBase(w.Genesis, w.Network, outcome.Draft)
+	return w
+}
+
 func TestAWindowOutlastsItsVote(t *testing.T) {
-	w := authoritytest.New(t, 1, 50)
+	w := busyNetwork(t)
 	week, day := change.Change{Kind: change.SetSize, Size: "window", Number: 7 * 86400}, change.Change{Kind: change.SetSize, Size: "window", Number: 86400}
 	if w.CheckMotion(week) == nil || w.CheckMotion(day) != nil {
 		t.Errorf("a week gives %v, and a day %v; only the day fits", w.CheckMotion(week), w.CheckMotion(day))
@@ -41,7 +50,7 @@ func TestAWindowOutlastsItsVote(t *testing.T) {
 }
 
 func TestNoVoteForAnotherSizeCutsTheWindow(t *testing.T) {
-	w := authoritytest.New(t, 1, 50)
+	w := busyNetwork(t)
 	size := func(name string, n int) change.Change {
 		return change.Change{Kind: change.SetSize, Size: name, Number: n}
 	}
@@ -49,7 +58,8 @@ func TestNoVoteForAnotherSizeCutsTheWindow(t *testing.T) {
 	authoritytest.Check(t, err)
 	windowed := change.NewBase(w.Genesis, w.Network, outcome.Draft)
 	for _, c := range []change.Change{size("hops", 2), size("sample", 30), size("committee_size", 25)} {
-		if w.CheckMotion(c) != nil || windowed.CheckMotion(c) == nil {
+		fits := c.Size != "committee_size" // A member of a larger committee keeps more.
+		if w.CheckMotion(c) != nil || (windowed.CheckMotion(c) == nil) != fits {
 			t.Errorf("to %v gives %v, and under a window %v", c, w.CheckMotion(c), windowed.CheckMotion(c))
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/plane"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -173,11 +174,11 @@ func TestAClassIsBoundedOnAnIdlePeer(t *testing.T) {
 
 func TestAHeldClassWaitsAndOthersDoNot(t *testing.T) {
 	s := flow.NewScheduler[wire.Kind]()
-	s.Push(wire.Batch, flow.Sender{}, wire.Batch, 1)
+	s.Push(wire.Receipt, flow.Sender{}, wire.Receipt, 1)
 	s.Push(wire.Update, flow.Sender{}, wire.Update, 1)
-	for _, want := range []wire.Kind{wire.Update, wire.Batch} {
+	for _, want := range []wire.Kind{wire.Update, wire.Receipt} {
 		var served []wire.Kind
-		s.Hold(wire.Batch, want != wire.Batch)
+		s.Hold(wire.Receipt, want != wire.Receipt)
 		s.Serve(0, params.TickWork, func(kind wire.Kind) params.Work {
 			served = append(served, kind)
 			return params.MessageWork
@@ -195,7 +196,7 @@ func TestEveryKindThatWaitsHasOneQueue(t *testing.T) {
 		for _, q := range s.Queues() {
 			waiting += q.Waiting
 		}
-		waits := kind > wire.Observation && kind < wire.Kinds && kind != wire.Heartbeat || kind == params.Carried || kind == params.Loud
+		waits := kind.Known() && !kind.In(wire.Observation, wire.Heartbeat) && !plane.InOrder(wire.Message{Kind: kind}) || kind == params.Carried || kind == params.Loud
 		if (waiting == 1) != waits {
 			t.Errorf("%v is in %d queues", kind, waiting)
 		}
@@ -219,14 +220,5 @@ func TestNobodyWaitsBehindAFewCostlyMessages(t *testing.T) {
 	}
 	if !served {
 		t.Error("the honest message still waits after a second")
-	}
-}
-
-func TestABatchThatIsMarkedLoudWaitsForTheDiskToo(t *testing.T) {
-	s := flow.NewScheduler[int]()
-	s.Hold(wire.Batch, true)
-	s.Push(params.QueuedAs(wire.Message{Kind: wire.Batch, Loud: true}), flow.Sender{}, 0, 1)
-	if s.Serve(0, params.TickWork, func(int) params.Work { return params.MessageWork }) > 0 {
-		t.Error("it was served")
 	}
 }

@@ -11,14 +11,14 @@ import (
 type Intake map[roster.ID]traffic
 
 type traffic struct {
-	served, own int
-	waited      time.Duration
+	served int
+	waited time.Duration
 }
 
 // Served notes that a message has had its turn.
 func (in Intake) Served(link roster.ID, waited time.Duration) {
 	t := in[link]
-	in[link] = traffic{t.served + 1, t.own, t.waited + waited}
+	in[link] = traffic{t.served + 1, t.waited + waited}
 }
 
 // Wait returns the mean wait on the median link, of at least so many: on a quiet network only liars' bring anything.
@@ -30,24 +30,4 @@ func (in Intake) Wait(links int) time.Duration {
 	}
 	slices.Sort(means)
 	return means[(len(means)-1)/2]
-}
-
-// TookOwn notes reports that a neighbour has sent of its own.
-func (in Intake) TookOwn(link roster.ID, reports int) {
-	t := in[link]
-	t.own += reports
-	in[link] = t
-}
-
-// Own returns how many those were in all, and from the neighbour that sent the median report.
-func (in Intake) Own() (all, loud int) {
-	counts := make([]int, 0, len(in))
-	for _, t := range in {
-		all, counts = all+t.own, append(counts, t.own)
-	}
-	slices.Sort(counts)
-	for i, sum := 0, 0; 2*sum < all; i++ {
-		sum, loud = sum+counts[i], counts[i]
-	}
-	return all, loud
 }

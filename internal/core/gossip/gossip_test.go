@@ -19,7 +19,7 @@ import (
 const roundTrip = 2 * params.Tick
 
 func thing(n int) wire.Message {
-	return wire.Message{Kind: wire.Batch, Period: wire.Period{Version: 1, Epoch: uint64(1 + n%3)}, Body: fmt.Append(nil, n)}
+	return wire.Message{Kind: wire.Update, Period: wire.Period{Version: 1, Epoch: uint64(1 + n%3)}, Body: fmt.Append(nil, n)}
 }
 
 func nameOf(m wire.Message) gossip.ID {
@@ -56,10 +56,9 @@ type mesh struct {
 	flying []wire.Message // Origin is the sender
 }
 
-// forEachTopic runs a test for the two topics that sets are kept of. Their timeouts differ.
+// forEachTopic runs a test for the topics that sets are kept of.
 func forEachTopic(t *testing.T, test func(*testing.T, gossip.Topic)) {
 	t.Run("updates", func(t *testing.T) { test(t, gossip.Updates) })
-	t.Run("batches", func(t *testing.T) { test(t, gossip.Batches) })
 }
 
 func newMesh(topic gossip.Topic, size int) *mesh {
@@ -67,7 +66,7 @@ func newMesh(topic gossip.Topic, size int) *mesh {
 	for range size {
 		n := &node{log: &rulestest.Log{}}
 		n.disk = store.New(n.log)
-		n.Set = gossip.NewSet(topic, wire.Batch, 1, n.disk, func(p wire.Period) bool { return p.Version == 1 })
+		n.Set = gossip.NewSet(topic, wire.Update, 1, n.disk, func(p wire.Period) bool { return p.Version == 1 })
 		m.nodes = append(m.nodes, n)
 	}
 	return m
@@ -86,7 +85,7 @@ func (m *mesh) link(a, b roster.ID, up bool) {
 
 func (m *mesh) send(from roster.ID, messages []wire.Message) {
 	for _, out := range messages {
-		if out.Origin = from; out.Kind != wire.Batch || !m.nodes[from].withholds {
+		if out.Origin = from; out.Kind != wire.Update || !m.nodes[from].withholds {
 			m.flying = append(m.flying, out)
 		}
 	}
@@ -98,7 +97,7 @@ func (m *mesh) run(length time.Duration) {
 		landed := m.flying
 		m.flying = nil
 		for _, in := range landed {
-			if to := m.nodes[in.To]; in.Kind == wire.Batch {
+			if to := m.nodes[in.To]; in.Kind == wire.Update {
 				to.Got(in.Origin, nameOf(in))
 				to.add(in)
 				to.fetched++
@@ -208,30 +207,10 @@ func TestLiarsThatOfferAndDoNotServeCostOneTimeoutEach(t *testing.T) {
 			m.link(0, id, true)
 		}
 		limit := (4 + 3*liars) * roundTrip
-		if topic == gossip.Batches {
-			limit += liars * params.Lag
-		}
 		if m.run(limit); m.nodes[0].size() != things {
 			t.Errorf("it has %d things of %d", m.nodes[0].size(), things)
 		}
 	})
-}
-
-func TestInAHurryNobodyWaitsForALiarsTimeout(t *testing.T) {
-	m := newMesh(gossip.Batches, 3)
-	m.nodes[1].withholds = true
-	for id := roster.ID(1); id <= 2; id++ {
-		m.nodes[id].add(thing(0))
-		m.link(0, id, true)
-		m.run(4 * roundTrip)
-	}
-	if m.nodes[0].size() != 0 {
-		t.Fatal("setting up: the liar has not held the batch up")
-	}
-	m.nodes[0].Hurry(m.now)
-	if m.run(2 * roundTrip); m.nodes[0].size() != 1 {
-		t.Error("it has not asked the other partner")
-	}
 }
 
 // Node 1 serves every other update, and always announces first.
@@ -326,7 +305,7 @@ func TestWhatANeighbourCanAskOrOfferIsBounded(t *testing.T) {
 }
 
 func FuzzHandle(f *testing.F) {
-	for _, kind := range []wire.Kind{wire.Announce, wire.Fetch, wire.Summary, wire.Inventory, wire.Roll} {
+	for _, kind := range []wire.Kind{wire.Announce, wire.Fetch, wire.Summary, wire.Inventory} {
 		f.Add(gossip.Names(kind, gossip.Updates, thing(1).Period, []gossip.ID{nameOf(thing(1)), {}}).Encode())
 	}
 	f.Fuzz(func(_ *testing.T, encoded []byte) {
@@ -342,7 +321,7 @@ func FuzzHandle(f *testing.F) {
 }
 
 func TestNamesStayInOrderAsTheyAreAdded(t *testing.T) {
-	n, period := newMesh(gossip.Batches, 1).nodes[0], thing(0).Period
+	n, period := newMesh(gossip.Updates, 1).nodes[0], thing(0).Period
 	var want []gossip.ID
 	for i := 0; i < 3000; i += 3 {
 		n.add(thing(i))
@@ -380,10 +359,10 @@ func TestOneDifferenceDoesNotHaveAWholeEpochAnnounced(t *testing.T) {
 	}
 }
 
-// Liars can make any number of tiny batches. One member has all but the last few, which are announced after more names than a partner's offers can hold.
+// Liars can make any number of tiny updates. One member has all but the last few, which are announced after more names than a partner's offers can hold.
 func TestSetsBecomeEqualHoweverManyThingsThereAre(t *testing.T) {
 	for _, lacked := range []int{3, 5 * params.MaxOffers / 2} {
-		m := newMesh(gossip.Batches, 2)
+		m := newMesh(gossip.Updates, 2)
 		for n := range 3 * params.MaxOffers {
 			if m.nodes[0].add(thing(n)); n >= lacked {
 				m.nodes[1].add(thing(n))

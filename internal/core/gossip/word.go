@@ -9,7 +9,6 @@ const (
 	behind word = iota
 	complete
 	completeLately
-	intact
 )
 
 func (w word) vouches() bool { return w == complete || w == completeLately }
@@ -20,8 +19,6 @@ func (s *Set) word() word {
 		return completeLately
 	case s.Complete:
 		return complete
-	case s.Intact:
-		return intact
 	}
 	return behind
 }
@@ -31,8 +28,3 @@ func (s *Set) Vouches(peer roster.ID) bool { return s.about(peer).word.vouches()
 
 // VouchesLately says whether it was then so only Lately.
 func (s *Set) VouchesLately(peer roster.ID) bool { return s.about(peer).word == completeLately }
-
-// LostNothing says whether it was then Complete or Intact.
-func (s *Set) LostNothing(peer roster.ID) bool {
-	return s.Vouches(peer) || s.about(peer).word == intact
-}

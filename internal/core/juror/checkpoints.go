@@ -98,7 +98,7 @@ func (j *Juror) withholds() bool { return j.stuck || j.stalled || j.Behind }
 // swamped says that recounts must wait for listings. A backlog does so even at a juror with room, as the slowest voters set a jury's speed.
 func (j *Juror) swamped(now role.Moment) bool {
 	backlog := len(j.cases)+len(j.candidates) > rules.MaxEntries
-	return j.stuck && (now.Pressed || backlog) || j.late && backlog && j.seat.HoldsMailBack(now, params.HeldMail)
+	return j.stuck && (now.Pressed || backlog)
 }
 
 // findStuck keeps liars from having a jury look alive, by voting only for checkpoints and for their own items. They might

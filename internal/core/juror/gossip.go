@@ -58,7 +58,7 @@ func (j *Juror) note(now role.Moment, from roster.ID, p point, isLoud bool, wait
 }
 
 func (t *teller) announce(c *openCase) {
-	t.untold[0] = append(t.untold[0], news{c.name(), c.class.mayBeJunk(), eager && c.byPath && c.class == listing})
+	t.untold[0] = append(t.untold[0], news{c.name(), c.class.mayBeJunk(), c.byPath && c.class == listing})
 }
 
 // tell ends a tick. The lead is told at once by whoever may be the first to have a listing, and by a proposer, who would have to propose whatever that lacks.
@@ -211,9 +211,6 @@ func (j *Juror) hedge(now role.Moment) {
 func (j *Juror) grace(now role.Moment, p point) time.Duration {
 	if j.isRecount(p) && !j.demanded(now, p.key) { // It is lazy on its path.
 		return j.gathering(now, recount) / 2
-	}
-	if !eager && !j.demanded(now, p.key) && j.rank != j.lead {
-		return min(now.RoundTrip, params.Beat(1)) // By then it may be proposed.
 	}
 	return 0
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/samber/lo"
 
 	"tallyfold.org/tallyfold/internal/clock"
-	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/juror"
 	"tallyfold.org/tallyfold/internal/core/list"
@@ -426,14 +425,6 @@ func TestAPressedLeadWhoseListingsAreOnTimeWorksOffABacklog(t *testing.T) {
 	s.Now.Pressed = true
 	if proposed, planned := s.offerTooManyRecounts(time.Second); 10*proposed < 11*planned {
 		t.Errorf("it proposed %d recounts, where %d were planned", proposed, planned)
-	}
-}
-
-func TestALeadWithRoomLeavesABacklogWhileListingsAreLateAndMailIsHeld(t *testing.T) {
-	s, _ := begin()
-	s.Now.Pace = flow.PaceOf(s.Seat.PlannedMail())
-	if proposed, _ := s.offerTooManyRecounts(4 * time.Second); proposed > rules.MaxEntries {
-		t.Errorf("it proposed %d recounts", proposed)
 	}
 }
 

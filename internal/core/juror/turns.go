@@ -89,9 +89,6 @@ func (j *Juror) due(now role.Moment, w *waiting) time.Duration {
 	}
 	if j.rank != j.lead {
 		at += now.Urgent().Stretch(params.Grace) + j.behind(j.rank, step)
-		if !eager && j.beatAt > w.since { // The lead is at work, and may have got the proof later.
-			at += wait/2 + trip(now)
-		}
 	}
 	return max(at, w.heldUntil)
 }

@@ -2,17 +2,12 @@ package params
 
 import "time"
 
-// The pace: see flow.Pacer. journal/strain.md and journal/pace.md have what other values did.
+// The pace at which a peer takes mail, and the tempo. journal/strain.md and journal/pace.md have what other values did.
 const (
-	// TopPace is the most reports that a holder sends in a second. It leaves room for a retry of each that it takes.
+	// TopPace is the most reports that a holder can have saved in a second. It leaves room to catch up.
 	TopPace = 2 * MailPerSecond
-	// LeastPaceShare of the planned mail goes whatever the neighbours say, or StarvedFactor times less if the peer's own ticks are late.
+	// LeastPaceShare of the planned mail is taken even while the machines are overfull.
 	LeastPaceShare = 1.0 / 4
-	StarvedFactor  = 16
-	// A pace of LoosePace times the mean holder's rate holds little mail back.
-	LoosePace = 3
-	// A pace of HeldMail times the planned mail holds large relays back. Recounts then give way to late listings.
-	HeldMail = 8
 	// PaceEvery is how often a peer sets its pace. A link brings a word no oftener.
 	PaceEvery = Heartbeat / 2
 	// PressedFor is for how long a peer stays pressed after the last sign of it.
@@ -29,10 +24,9 @@ const (
 	// TempoEase is how far the tempo comes back in a turn: all the way in 15 s.
 	TempoEase = 0.1
 	// These make a strain of one: a message's wait for its turn, a plain listing's at a juror,
-	// a sync's length, the age of the last pulse or head, and a tick's lateness. Each is well short of what would make a peer stale.
+	// a sync's length, and a tick's lateness. Each is well short of what would make a peer stale.
 	LateMessage = Heartbeat / 2
 	LateListing = Stuck + Heartbeat/2
 	LateSync    = Lag / 2
-	LateList    = 2 * Idle
 	LateTick    = 3 * Tick
 )

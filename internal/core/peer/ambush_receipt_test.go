@@ -17,7 +17,7 @@ func TestRetriesInAnothersNameKeepNoReceiptBack(t *testing.T) {
 	holder := a.honest[0]
 	// The liar learns of a report from its first path, and outruns it on the others.
 	retries := firstTry(seven.Period(1), seven.ReportAt(itemOf(1), holder.id, a.wall).Pack(nil))
-	retries.Kind = wire.Retries
+	retries.Kind = wire.Ask
 	check(t, a.observe(holder, itemOf(1)))
 	a.hears = func(_, _ roster.ID, m wire.Message) bool { return m.Routed }
 	a.acts = func() {
@@ -35,7 +35,7 @@ func TestCarriedRecountsKeepNoBatchBack(t *testing.T) {
 	const liar = 6
 	a := newAmbush(t, seven, liar, 5)
 	recount := seven.Message(seven.Proof(itemOf(2), 7, 1), 1)
-	a.hears = func(_, _ roster.ID, m wire.Message) bool { return m.Kind == wire.Batch || m.Routed }
+	a.hears = func(_, _ roster.ID, m wire.Message) bool { return m.Kind == wire.Level || m.Routed }
 	a.acts = func() {
 		for i, carrier := range a.honest {
 			for k := range 30 {

@@ -1,11 +1,14 @@
 package peer_test
 
 import (
+	"bytes"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/core/inquiry"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/core/plane"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -34,22 +37,35 @@ func TestOldTalliesCannotBeReplayed(t *testing.T) {
 	const liar = 6
 	a := newAmbush(t, seven, liar)
 	a.pass(10 * time.Second)
-	old := a.tally(a.nodes[liar])
+	old, replayed := map[roster.ID]plane.Answer{}, 0
+	a.hears = func(_, _ roster.ID, m wire.Message) bool {
+		if answer, err := plane.ReadAnswer(bytes.Clone(m.Body)); m.Kind == wire.Answer && err == nil && answer.CountSignature != nil {
+			old[m.Origin] = answer
+		}
+		return false
+	}
+	a.tally(a.nodes[liar])
+	a.hears = func(roster.ID, roster.ID, wire.Message) bool { return false }
 	a.save()
 	a.hears = func(_, _ roster.ID, m wire.Message) bool {
-		q, err := inquiry.ReadQuestion(m.Body)
+		q, err := plane.ReadQuestion(m.Body)
 		if m.Kind != wire.Question || err != nil {
 			return false
 		}
-		for _, signed := range old.Tallies {
-			answer := inquiry.Answer{Question: q, Count: signed.Count, Signature: signed.Signature}
+		for _, member := range slices.Sorted(maps.Keys(old)) {
+			answer := old[member]
+			answer.Question = q
 			replay := wire.Message{Kind: wire.Answer, Period: m.Period, Body: answer.Pack()}
-			a.inject(liar, m.Origin, replay.Along(a.seatOf(liar), signed.Member, m.Origin))
+			a.inject(liar, m.Origin, replay.Along(a.seatOf(liar), member, m.Origin))
+			replayed++
 		}
 		return true
 	}
 	if got := a.tally(a.honest[0]); !got.Majority || got.Count != 3 {
 		t.Errorf("three reports are saved, and the count is %d (by a majority: %v)", got.Count, got.Majority)
+	}
+	if replayed <= len(a.nodes)/2 {
+		t.Errorf("setting up: only %d counts were replayed", replayed)
 	}
 }
 
@@ -59,11 +75,11 @@ func TestAnAlteredQuestionGetsNobodyBanned(t *testing.T) {
 	a := newAmbush(t, seven, liar)
 	a.save()
 	a.hears = func(_, _ roster.ID, m wire.Message) bool {
-		q, err := inquiry.ReadQuestion(m.Body)
+		q, err := plane.ReadQuestion(m.Body)
 		if m.Kind != wire.Question || err != nil {
 			return false
 		}
-		m.Body = inquiry.Question{Nonce: q.Nonce, Item: itemOf(2)}.Pack()
+		m.Body = plane.Question{Nonce: q.Nonce, Item: itemOf(2)}.Pack()
 		for _, mate := range a.honest {
 			a.inject(liar, mate.id, m.Along(a.seatOf(liar), m.Origin, mate.id))
 		}

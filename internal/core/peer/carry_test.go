@@ -45,8 +45,8 @@ func TestAFalseProofPastItsFirstCarrierClosesOnlyItsOwnWay(t *testing.T) {
 	check(t, c.until(c.nodes, lists(itemOf(0), 4)))
 }
 
-// A tick of a peer among 1,000, in which three mates each have it carry a probe to 40 committees.
-func BenchmarkCarryingProbes(b *testing.B) {
+// A tick of a peer among 1,000, in which three mates each have it carry a receipt to 40 committees.
+func BenchmarkCarrying(b *testing.B) {
 	net := rulestest.New(1000)
 	c := &cluster{net: net, wall: rulestest.Start}
 	c.add(net.Key(0), []*roster.Roster{net.Roster})
@@ -54,8 +54,8 @@ func BenchmarkCarryingProbes(b *testing.B) {
 	frames := map[roster.ID][]byte{}
 	for _, mate := range router.Mates[:3] {
 		for committee := range 40 {
-			probe := wire.Message{Kind: wire.Probe, Period: net.Period(1), Body: make([]byte, 16)}
-			frames[mate] = probe.Along(router.Place.Seat, mate, net.Layout.At(committee, router.Place.Seat)).AppendTo(frames[mate])
+			receipt := wire.Message{Kind: wire.Receipt, Period: net.Period(1), Body: make([]byte, 16)}
+			frames[mate] = receipt.Along(router.Place.Seat, mate, net.Layout.At(committee, router.Place.Seat)).AppendTo(frames[mate])
 		}
 	}
 	for _, id := range router.Neighbours {

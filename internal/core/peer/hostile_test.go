@@ -105,7 +105,7 @@ func FuzzReceive(f *testing.F) {
 func TestNoMoreRoutedMessagesAreReadThanAWindowHolds(t *testing.T) {
 	for messages, read := range map[int]bool{1 << 14: true, 1<<14 + 1: false} {
 		c := busy(t, seven)
-		frame := wire.Message{Kind: wire.Probe}.Along(0, 1, 0).AppendTo(nil)
+		frame := wire.Message{Kind: wire.Receipt}.Along(0, 1, 0).AppendTo(nil)
 		frame = append(frame, bytes.Repeat([]byte{1, 0x60}, messages-1)...)
 		if err := c.nodes[0].Receive(c.now(c.nodes[0]), 1, frame); (err == nil) != read {
 			t.Errorf("%d messages: %v", messages, err)
@@ -140,7 +140,7 @@ func TestACarrierPassesOnOnlyWhatIsTrueAndOnItsPath(t *testing.T) {
 	}{
 		"true reports":              {origin, reports(proof), true},
 		"a true proof":              {origin, thirty.Message(proof, 1), true},
-		"a forged report":           {origin, reports(forged), countingPlane == "streams"}, // There only its end verifies it.
+		"a forged report":           {origin, reports(forged), true}, // Only its end verifies it.
 		"a forged proof":            {origin, thirty.Message(forged, 1), false},
 		"reports from off the path": {offPath, reports(proof), false},
 	} {

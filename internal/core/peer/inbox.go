@@ -10,6 +10,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -28,8 +29,8 @@ type incoming struct {
 func (in *incoming) offence() role.Offence {
 	o := role.Offence{Kind: in.Kind, Link: in.from.Link}
 	switch in.Kind {
-	case wire.Reports, wire.Retries, wire.Copies:
-		if in.Routed && (!in.Detoured || in.Kind == wire.Retries) {
+	case wire.Ask:
+		if in.Routed {
 			o = role.Forged(in.from.Link, in.Message)
 		}
 	case wire.Receipt, wire.Answer, wire.Head, wire.HeadVotes:
@@ -79,7 +80,6 @@ func (p *Peer) Receive(now clock.Time, from roster.ID, frame []byte) (refused er
 // leaveUnread gives up on a frame. It may have held an announcement, so the two compare anew.
 func (p *Peer) leaveUnread(from roster.ID) error {
 	p.feed.Updates.Doubt(p.now.Mono, from)
-	p.missedFrom(from)
 	return errors.New("more short messages than a tick reads from one link")
 }
 
@@ -94,11 +94,11 @@ func (p *Peer) copyOf(m *wire.Message) []byte {
 }
 
 func isLent(m *wire.Message) bool {
-	return m.Kind.In(wire.Reports, wire.Retries, wire.Copies, wire.Probe, wire.Announce)
+	return m.Kind.In(wire.Ask, wire.Announce)
 }
 
 func carriedAsItIs(kind wire.Kind) bool {
-	return kind.In(wire.Receipt, wire.Probe, wire.Missing, wire.Offer, wire.Request, wire.Question, wire.Answer)
+	return kind.In(wire.Receipt, wire.Offer, wire.Request, wire.Question, wire.Answer)
 }
 
 func (p *Peer) openInbox() {
@@ -109,8 +109,8 @@ func (p *Peer) openInbox() {
 		}
 	}
 	p.inbox.Lost = func(in incoming) { // Whatever else is dropped is sent again by whoever needs it to arrive.
-		if set := p.setOf(in.Message); set != nil && in.Kind == wire.Announce {
-			set.Doubt(p.now.Mono, in.from.Link)
+		if in.Kind == wire.Announce && gossip.TopicOf(in.Message) == gossip.Updates {
+			p.feed.Updates.Doubt(p.now.Mono, in.from.Link)
 		}
 	}
 }
@@ -133,7 +133,7 @@ func (p *Peer) admits(in *incoming) bool {
 
 // enqueue puts a message that has been admitted in the inbox.
 func (p *Peer) enqueue(in incoming) {
-	class := queuedAs(in.Message)
+	class := params.QueuedAs(in.Message)
 	switch {
 	case params.ClassOf(class).Name == params.Gossip: // It must keep its order.
 	case in.Loud:

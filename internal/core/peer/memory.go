@@ -56,7 +56,6 @@ func (p *Peer) noteUpdate(made time.Time) {
 // doubtFirstStart is for a founder that finds its network at work before it. It may have had a part in that, and be a snapshot from before its first run.
 func (p *Peer) doubtFirstStart() {
 	p.memory.founding = false
-	p.doubtDisk()
 	p.feed.StartsSound, p.feed.Verdict = false, verdict.Verdict{}
 	p.feed.Weigh(p.now.Time, route.NewSurvey(), p.due().rules.Roster)
 }

@@ -40,7 +40,7 @@ func TestTranscripts(t *testing.T) {
 			"heal":      func(*transcript.Command) { s.cut = nil; s.relink() },
 			"fail-disk": func(c *transcript.Command) { s.nodes[c.Int("1", 0)].syncErr = errors.New("no space") },
 		}
-	}, countingPlane)
+	})
 }
 
 func (s *stage) found(c *transcript.Command) {

@@ -26,7 +26,7 @@ func (p *Peer) serve() {
 		p.metronome.Spend(p.metronome.Work)
 		return
 	}
-	p.inbox.Hold(wire.Batch, p.disk.Behind())
+	p.inbox.Hold(wire.Receipt, p.disk.Behind())
 	p.metronome.Spend(p.inbox.Serve(now, p.metronome.Work, p.handle))
 	p.servedAt = now
 }

@@ -37,14 +37,15 @@ type Status struct {
 	Listed         int
 	Held           int // this peer's reports that count in this epoch
 	PendingReports int
-	HeldBack       int     // of those, for the pace or for a link
+	HeldBack       int     // of those, the ones that are late
 	Refusing       bool    // mail, for want of room
 	Pace           float64 // in reports a second
 	Tempo          float64
 	TalliedReports int  // others' reports, kept as a member
 	CatchingUp     bool // as a member: it does not yet sign counts
 	LogDamaged     bool
-	// Awaited has the silent mates of a member that is CatchingUp. LostUntil is [window.Keeper.LostUntil].
+	BudgetUsed     float64 // the share of Config.ShelfBytes that reports take
+	// Awaited has the silent mates of a member that is CatchingUp. LostUntil is as in [plane.Status].
 	Awaited   []roster.ID
 	LostUntil uint64
 
@@ -55,10 +56,9 @@ type Status struct {
 }
 
 type counts struct {
-	updates, bans                        uint64
-	takenMail, refusedMail, savedReports uint64
-	expiredReports                       uint64
-	receivedBytes                        [wire.Kinds + 1]uint64 // of bodies, by kind
+	updates, bans          uint64
+	takenMail, refusedMail uint64
+	receivedBytes          [wire.Kinds + 1]uint64 // of bodies, by kind
 }
 
 // Status describes the peer.
@@ -68,14 +68,15 @@ func (p *Peer) Status(now clock.Time) Status {
 	s := p.Describe(p.now, p.survey, own.rules.Roster, p.neighbours())
 	s.Self, s.Queues = p.self, append(p.inbox.Queues(), p.links.Queue())
 	s.Counters = map[string]uint64{
-		"updates": p.counts.updates, "bans": p.counts.bans, "reports_saved": p.counts.savedReports,
+		"updates": p.counts.updates, "bans": p.counts.bans,
 		"observations_taken": p.counts.takenMail, "observations_refused": p.counts.refusedMail,
-		"reports_expired_unsent": p.counts.expiredReports,
 	}
-	for kind := wire.Reports; kind < wire.Kinds; kind++ {
-		s.Counters["received_bytes_"+kind.String()] = p.counts.receivedBytes[kind]
+	for kind := wire.Page; kind < wire.Kinds; kind++ {
+		if kind.Known() {
+			s.Counters["received_bytes_"+kind.String()] = p.counts.receivedBytes[kind]
+		}
 	}
-	s.Pace, s.Tempo = math.Round(10*p.now.Pace.PerSecond())/10, math.Round(10*p.now.Tempo)/10
+	s.Tempo = math.Round(10*p.now.Tempo) / 10
 	p.describeMail(&s)
 	if own.seated() {
 		p.describeRoles(&s, own)

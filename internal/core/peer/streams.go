@@ -1,10 +1,5 @@
-//go:build streams
-
 package peer
 
-// The build tag streams selects this plane. It loses no mail that is late, and gives no low tally after wipes. It is off because a node
-// then costs a quarter more, and some fault tests fail. Turn it on to work on those: see journal/streams.md.
-//
 // This file is what the rest of the peer knows of the counting plane: its state, and what it does at each turn of events.
 
 import (
@@ -14,7 +9,6 @@ import (
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
-	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/plane"
 	"tallyfold.org/tallyfold/internal/core/plane/prover"
@@ -48,9 +42,6 @@ type counters struct {
 	knows func(epoch uint64, r evidence.Report) bool
 }
 
-// openCounting comes before the log is replayed.
-func (p *Peer) openCounting() { p.strain.intake = flow.Intake{} }
-
 // replayCounting takes a record that is none of the list's.
 func (p *Peer) replayCounting(m wire.Message, _ store.Ref) {
 	switch {
@@ -63,7 +54,7 @@ func (p *Peer) replayCounting(m wire.Message, _ store.Ref) {
 	}
 }
 
-// startCounting comes after that.
+// startCounting comes after the log has been replayed.
 func (p *Peer) startCounting() (err error) {
 	if p.shelves, err = shelf.Open(p.disk); err != nil {
 		return fmt.Errorf("opening the shelves: %w", err)
@@ -180,7 +171,7 @@ func (p *Peer) sendInOrder(m wire.Message) bool {
 	if !plane.InOrder(m) {
 		return false
 	}
-	if m.Kind.In(plane.Page, wire.Seal) {
+	if m.Kind.In(wire.Page, wire.Seal) {
 		p.dozeAt = p.now.Mono + params.DozeAfter
 	}
 	p.links.SendInOrder(m.To, m)
@@ -198,24 +189,16 @@ func (p *Peer) takesAtOnce(in incoming) bool {
 	return true
 }
 
-// queuedAs returns the kind with which a message waits.
-func queuedAs(m wire.Message) wire.Kind {
-	if m.Kind == plane.Ask && !m.Loud {
-		return wire.Reports
-	}
-	return params.QueuedAs(m)
-}
-
 // dispatchCounting takes any message that is about one term.
 func (p *Peer) dispatchCounting(in incoming) (work params.Work, honest bool) {
 	t := p.term(in.Version)
 	switch {
 	case t == nil:
 		return 0, true
-	case in.Routed && in.To == p.self && in.Kind.In(plane.Ask, wire.Receipt, wire.Question, wire.Answer):
+	case in.Routed && in.To == p.self && in.Kind.In(wire.Ask, wire.Receipt, wire.Question, wire.Answer):
 		work, honest = p.plane.Take(p.now, in.from.Link, in.Message)
 		// A liar at any seat of a via's committee can send an answer through it in any member's name. A ban would close that via to them all.
-		return work, honest || in.Kind != plane.Ask && in.Detoured
+		return work, honest || in.Kind != wire.Ask && in.Detoured
 	case !t.seated():
 		return 0, true
 	}
@@ -224,7 +207,7 @@ func (p *Peer) dispatchCounting(in incoming) (work params.Work, honest bool) {
 
 // isOverdue says that an Ask has waited so long that it will be sent again.
 func (p *Peer) isOverdue(in incoming) bool {
-	return in.Kind == plane.Ask && p.now.Mono-in.came > params.Lag
+	return in.Kind == wire.Ask && p.now.Mono-in.came > params.Lag
 }
 
 // tallies returns those that have been answered.
@@ -265,11 +248,6 @@ func (p *Peer) dropFiles() {
 	}
 }
 
-// hurryMail is for the end of a short stall, and resendMail for that of a cut.
-func (p *Peer) hurryMail() {}
-
-func (p *Peer) resendMail() { p.plane.Resume() }
-
 func (p *Peer) describeMail(s *Status) {
 	counted := p.plane.Status()
 	late, _ := p.plane.Late(params.LongestWait(p.cfg.Genesis.Epoch))
@@ -277,6 +255,7 @@ func (p *Peer) describeMail(s *Status) {
 	s.Pace = math.Round(10*p.pace()) / 10
 	s.Refusing = p.stuffed() || p.now.Mono < p.room.refusedUntil
 	s.Counters["reports_saved"] = counted.Saved
+	s.BudgetUsed = float64(p.shelves.Bytes()) / float64(p.plane.Budget)
 	s.LogDamaged = s.LogDamaged || p.shelves.Damaged()
 	s.Queues = append(s.Queues, flow.Queue{Name: "shelves", Bytes: int(p.shelves.Bytes())})
 }
@@ -287,20 +266,3 @@ func (p *Peer) describeCounters(s *Status, t *term) {
 	s.Held, s.Awaited = counted.Held, counted.Awaited
 	s.Queues = append(s.Queues, t.prover.Queues()...)
 }
-
-// Streams need none of these. They go with the plane that does.
-
-func (p *Peer) doubtDisk()             {}
-func (p *Peer) advanceCounting()       {}
-func (p *Peer) countingSynced()        {}
-func (p *Peer) reviewCounting()        {}
-func (p *Peer) catchUpAnew()           {}
-func (p *Peer) tickDebts()             {}
-func (p *Peer) endCounting(*term)      {}
-func (p *Peer) missedFrom(roster.ID)   {}
-func (p *Peer) isClosing(t *term) bool { return t == p.counted }
-func (p *Peer) firstUnproved() uint64  { return math.MaxUint64 }
-
-func (t *term) followMate(roster.ID)             {}
-func (t *term) batches() *gossip.Set             { return nil }
-func (t *term) awaitsSuccessor(rules.Proof) bool { return false }

@@ -1,5 +1,3 @@
-//go:build streams
-
 package peer
 
 import "tallyfold.org/tallyfold/internal/core/params"

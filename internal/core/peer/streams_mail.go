@@ -1,5 +1,3 @@
-//go:build streams
-
 package peer
 
 // This file gives the peer's own sightings to the plane, and answers clients about them.

@@ -1,5 +1,3 @@
-//go:build streams
-
 package peer
 
 // This file keeps two epochs for the prover, by which it offers nothing that may well have been listed. It finds all else on the shelves.

@@ -1,5 +1,3 @@
-//go:build streams
-
 package peer
 
 // A key that has left the roster may be anyone's, so its claims soon list nothing. A peer with a new key or id therefore signs its claims anew, with their own dates.

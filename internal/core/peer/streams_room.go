@@ -1,5 +1,3 @@
-//go:build streams
-
 package peer
 
 // This file is the back-pressure on a relay. Mail that is confirmed is never lost, so a peer refuses only to keep its backlog short.

@@ -1,5 +1,3 @@
-//go:build streams
-
 package peer
 
 // This file sets the tempo by how long work waits, and keeps peers from answering while counting is behind promise 1's deadline.

@@ -223,14 +223,14 @@ func (p *Plane) ways(a *ask, item evidence.Item) (ways []wire.Message) {
 	}
 	for _, path := range paths {
 		if len(ways) < wanted && p.isOpen(path, committee) {
-			ways = append(ways, wire.Message{Kind: Ask, Period: p.seat.Rules.Period(a.table.epoch)}.Along(path, p.seat.Self, layout.At(committee, path)))
+			ways = append(ways, wire.Message{Kind: wire.Ask, Period: p.seat.Rules.Period(a.table.epoch)}.Along(path, p.seat.Self, layout.At(committee, path)))
 		}
 	}
 	return ways
 }
 
 func (p *Plane) isOpen(path, committee int) bool {
-	m := wire.Message{Kind: Ask}.Along(path, p.seat.Self, p.seat.Rules.Layout.At(committee, path))
+	m := wire.Message{Kind: wire.Ask}.Along(path, p.seat.Self, p.seat.Rules.Layout.At(committee, path))
 	return p.heard(p.seat.Router.Next(m, p.heard))
 }
 

@@ -86,7 +86,7 @@ func (p *Plane) askThroughVia(a *ask, committee int) (ways []wire.Message) {
 	layout := p.seat.Rules.Layout
 	for _, via := range lo.Slice(p.vias(committee), 0, 1) {
 		path := layout.PlaceOf(via).Seat
-		m := wire.Message{Kind: Ask, Period: p.seat.Rules.Period(a.table.epoch)}
+		m := wire.Message{Kind: wire.Ask, Period: p.seat.Rules.Period(a.table.epoch)}
 		ways = append(ways, m.Along(path, p.seat.Self, layout.At(committee, path)).Through(via))
 	}
 	return ways

@@ -9,6 +9,7 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // follower is one session.
@@ -62,7 +63,7 @@ func (p *Plane) greet(l *link) {
 			hello.Shelves = append(hello.Shelves, ShelfCursors{t.epoch, t.followed[l.index]})
 		}
 	}
-	p.send(l, Hello, 0, hello.Pack(), false)
+	p.send(l, wire.Hello, 0, hello.Pack(), false)
 }
 
 // session returns the one that a numbered message belongs to, or nil. It ends one that has lost a message.
@@ -228,7 +229,7 @@ func (p *Plane) acknowledge(l *link, inSlot bool) {
 		f.ackDue = f.ackDue || credit[lane] >= f.granted[lane]+p.creditOf(lane)/4
 	}
 	if inSlot || f.ackDue {
-		p.send(l, Ack, 0, ack.Pack(), !f.ackDue)
+		p.send(l, wire.Ack, 0, ack.Pack(), !f.ackDue)
 		f.granted, f.ackDue = credit, false
 	}
 }

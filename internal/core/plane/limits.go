@@ -36,7 +36,7 @@ const (
 	// beat is how often a link has its slot. It is under a heartbeat, so that those need no frames of their own.
 	beat = params.Heartbeat - 2*params.Tick
 	// eagerRows is how many rows a second, each counted once for each link, leave without waiting for slots.
-	eagerRows = 2 * params.WheelFrom
+	eagerRows = 60
 	// tidyBeats is how seldom a cursor is moved by a page with no rows.
 	tidyBeats = 8
 	// wantAfter is for how long a name from a keeper waits for the report to come by the follower's own path.

@@ -8,20 +8,9 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// The kinds of message that only streams have. They take the numbers of kinds that streams do without.
-const (
-	Page   = wire.Reports
-	Ask    = wire.Retries
-	Bodies = wire.Copies
-	Hello  = wire.Share
-	Level  = wire.Batch
-	Ack    = wire.Probe
-	Want   = wire.Missing
-)
-
 // InOrder says whether a message must keep its place on its link, and in the peer that gets it. Credit bounds those.
 func InOrder(m wire.Message) bool {
-	return !m.Routed && m.Kind.In(Page, Bodies, Hello, Level, Ack, Want, wire.Seal, wire.Signature)
+	return !m.Routed && m.Kind.In(wire.Page, wire.Bodies, wire.Hello, wire.Level, wire.Ack, wire.Want, wire.Seal, wire.Signature)
 }
 
 // Lane is one of a link's three streams.

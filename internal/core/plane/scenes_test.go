@@ -1,5 +1,3 @@
-//go:build streams
-
 package plane_test
 
 import (
@@ -68,7 +66,7 @@ func TestCarriedReportsOutliveAVersion(t *testing.T) {
 	twin := w.Assign(item).Committee(1)
 	holder := w.outsider(0, twin)
 	w.tamper = func(_, to roster.ID, m wire.Message) []wire.Message {
-		if w.Layout.PlaceOf(to).Committee != w.Layout.PlaceOf(holder).Committee && m.Kind.In(plane.Page, plane.Ask) {
+		if w.Layout.PlaceOf(to).Committee != w.Layout.PlaceOf(holder).Committee && m.Kind.In(wire.Page, wire.Ask) {
 			return nil
 		}
 		return []wire.Message{m}
@@ -142,7 +140,7 @@ func TestAFormerCommitteeIsAskedUntilItsReportsAreInherited(t *testing.T) {
 	w := town(t)
 	r := w.save(w.item(), 0)
 	w.tamper = func(_, _ roster.ID, m wire.Message) []wire.Message {
-		if m.Version > 1 && m.Kind == plane.Page {
+		if m.Version > 1 && m.Kind == wire.Page {
 			return nil
 		}
 		return []wire.Message{m}
@@ -224,7 +222,7 @@ func TestAForgerGetsFewForgeriesStoredAndNoHonestPeerBlamed(t *testing.T) {
 	w := town(t)
 	forger := w.outsider(0)
 	w.tamper = func(from, _ roster.ID, m wire.Message) []wire.Message {
-		if page, err := plane.ReadPage(m.Body); from == forger && m.Kind == plane.Page && err == nil {
+		if page, err := plane.ReadPage(m.Body); from == forger && m.Kind == wire.Page && err == nil {
 			for i, row := range page.Rows {
 				if row.HasBody() {
 					page.Rows[i].Report = rulestest.Forged(row.Report)
@@ -276,7 +274,7 @@ func TestOldShelvesAreServedFromSummariesAfterARestart(t *testing.T) {
 	w.run(20 * time.Second)
 	rows := 0
 	w.tamper = func(_, _ roster.ID, m wire.Message) []wire.Message {
-		if page, err := plane.ReadPage(m.Body); m.Kind == plane.Page && err == nil && m.Epoch < w.epoch()-1 {
+		if page, err := plane.ReadPage(m.Body); m.Kind == wire.Page && err == nil && m.Epoch < w.epoch()-1 {
 			rows += len(page.Rows)
 		}
 		return []wire.Message{m}

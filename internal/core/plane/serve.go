@@ -14,6 +14,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // server is one session.
@@ -68,7 +69,7 @@ func (p *Plane) takeAck(l *link, a AckBody) {
 	s := l.server
 	if s == nil || s.nonce != a.Nonce {
 		if p.listens(l) {
-			p.send(l, Level, 0, LevelBody{Nonce: a.Nonce}.Pack(), false)
+			p.send(l, wire.Level, 0, LevelBody{Nonce: a.Nonce}.Pack(), false)
 		}
 		return
 	}
@@ -140,7 +141,7 @@ func (p *Plane) openSlot(l *link) {
 		s.due[KeptLane] = true
 	}
 	if s.acked < s.numberAtSlot && s.number == s.numberAtSlot {
-		p.send(l, Level, 0, LevelBody{Nonce: s.nonce, Number: s.number}.Pack(), true)
+		p.send(l, wire.Level, 0, LevelBody{Nonce: s.nonce, Number: s.number}.Pack(), true)
 	}
 	s.numberAtSlot = s.number
 }
@@ -255,7 +256,7 @@ func (p *Plane) serveShelf(l *link, lane Lane, at *progress) bool {
 			page.Number = s.number
 			body := page.Pack()
 			s.room -= len(body)
-			p.send(l, Page, t.epoch, body, page.rows.n == 0 && p.recent(t.epoch))
+			p.send(l, wire.Page, t.epoch, body, page.rows.n == 0 && p.recent(t.epoch))
 		}
 		at.said[lane] = at.at[lane]
 	}
@@ -347,5 +348,5 @@ func (p *Plane) serveLevel(l *link) {
 	p.checkDisk()
 	s.number++
 	s.answered = s.called
-	p.send(l, Level, 0, LevelBody{s.nonce, s.number, s.called, p.statement}.Pack(), false)
+	p.send(l, wire.Level, 0, LevelBody{s.nonce, s.number, s.called, p.statement}.Pack(), false)
 }

@@ -26,7 +26,7 @@ func (p *Plane) Take(now role.Moment, from roster.ID, m wire.Message) (work para
 		return 0, true
 	}
 	switch m.Kind {
-	case Ask:
+	case wire.Ask:
 		return p.takeAsk(from, m)
 	case wire.Receipt:
 		return p.takeReceipt(m)
@@ -40,17 +40,17 @@ func (p *Plane) Take(now role.Moment, from roster.ID, m wire.Message) (work para
 
 func (p *Plane) takeFromLink(l *link, m wire.Message) (honest bool) {
 	switch m.Kind {
-	case Hello:
+	case wire.Hello:
 		return taking(m.Body, ReadHello, func(h HelloBody) { p.takeHello(l, h) })
-	case Ack:
+	case wire.Ack:
 		return taking(m.Body, ReadAck, func(a AckBody) { p.takeAck(l, a) })
-	case Want:
+	case wire.Want:
 		return taking(m.Body, ReadNames, func(n Names) { p.takeWant(l, m.Epoch, n) })
-	case Page:
+	case wire.Page:
 		return taking(slices.Clone(m.Body), ReadPackedPage, func(page PackedPage) { p.takePage(l, m.Epoch, page) })
-	case Bodies:
+	case wire.Bodies:
 		return taking(slices.Clone(m.Body), ReadBodies, func(b BodiesBody) { p.takeBodies(l, m.Epoch, b) })
-	case Level:
+	case wire.Level:
 		return taking(m.Body, ReadLevel, func(body LevelBody) { p.takeLevel(l, body) })
 	case wire.Seal:
 		return taking(m.Body, ReadNames, func(n Names) { p.takeSeal(l, m.Epoch, n) })

@@ -11,6 +11,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // A want is a name that a link has been asked for.
@@ -66,7 +67,7 @@ func (p *Plane) want(l *link, lane Lane, t *table, rows []Row) {
 		names = append(names, r.Name)
 	}
 	for some := range slices.Chunk(names, PageRows) {
-		p.send(l, Want, t.epoch, Names{l.suspicion.left > 0, some}.Pack(), false)
+		p.send(l, wire.Want, t.epoch, Names{l.suspicion.left > 0, some}.Pack(), false)
 	}
 }
 
@@ -181,7 +182,7 @@ func (p *Plane) serveWants(l *link) {
 		}
 		body := BodiesBody{want.Flag, rows}.Pack()
 		s.room -= len(body)
-		p.send(l, Bodies, want.epoch, body, false)
+		p.send(l, wire.Bodies, want.epoch, body, false)
 	}
 }
 

@@ -23,7 +23,7 @@ type Output struct {
 type Growth struct {
 	Item  evidence.Item
 	Epoch uint64
-	// Holder is that of the report. Only streams say it.
+	// Holder is that of the report.
 	Holder roster.ID
 	// Unsaved says that its holder has only now asked for a receipt, so that no listing is likely to have had it.
 	Unsaved bool

@@ -26,7 +26,6 @@ type hearing struct {
 	// Its wall clock was between these, in Unix milliseconds, when our monotonic one was at 0.
 	earliest, latest int64
 	epoch            uint64 // that it answers with
-	word             flow.Pace
 	tempo            flow.TempoWord
 }
 
@@ -51,7 +50,7 @@ func (ls *Links) appendHeartbeat(frame []byte, l *link, now clock.Time, says wir
 	b = binary.AppendUvarint(b, l.echo)
 	b = wire.AppendInt(b, int(min(now.Mono-l.echoAt, params.Silence).Milliseconds()))
 	b = binary.AppendUvarint(b, uint64(now.Wall.UnixMilli()))
-	return wire.Message{Kind: wire.Heartbeat, Period: says, Body: append(b, byte(ls.Word), byte(ls.Tempo)), Loud: l.window.mark(reading(now.Mono))}.AppendTo(frame)
+	return wire.Message{Kind: wire.Heartbeat, Period: says, Body: append(b, byte(ls.Tempo)), Loud: l.window.mark(reading(now.Mono))}.AppendTo(frame)
 }
 
 // Hear takes a neighbour's heartbeat.
@@ -72,7 +71,7 @@ func (ls *Links) Hear(now time.Duration, from roster.ID, m wire.Message) error {
 	if now > l.echoAt { // Those that are read together count once, or one pause of ours would pass for distance.
 		l.trips[0] = l.trips[1]
 	}
-	l.echo, l.echoAt, l.epoch, l.word, l.tempo = sent, now, m.Epoch, flow.Pace(in.Byte()), flow.TempoWord(in.Byte())
+	l.echo, l.echoAt, l.epoch, l.tempo = sent, now, m.Epoch, flow.TempoWord(in.Byte())
 	if echo != 0 && echo <= reading(now) {
 		ours := time.Duration(echo-1) * time.Millisecond
 		trip := max(0, now-ours-held)

@@ -124,7 +124,7 @@ func TestASurveyTakesMedians(t *testing.T) {
 }
 
 func TestWhenFramesLeave(t *testing.T) {
-	for _, kind := range []wire.Kind{wire.Announce, wire.Copies} { // Only Copies count against the window.
+	for _, kind := range []wire.Kind{wire.Announce, wire.Bodies} { // Only Copies count against the window.
 		t.Run(kind.String(), func(t *testing.T) { testWhenFramesLeave(t, kind) })
 	}
 }

@@ -66,11 +66,11 @@ func ends(m wire.Message) (first, last roster.ID, allowed bool) {
 	case returns(m.Kind):
 		return m.Origin, m.Via, true
 	}
-	return m.Via, m.To, m.Kind.In(wire.Probe, wire.Copies, wire.Retries, wire.Question)
+	return m.Via, m.To, m.Kind.In(wire.Ask, wire.Question)
 }
 
 // returns says whether a kind takes a detour backwards, with its via last.
-func returns(kind wire.Kind) bool { return kind.In(wire.Missing, wire.Receipt, wire.Answer) }
+func returns(kind wire.Kind) bool { return kind.In(wire.Receipt, wire.Answer) }
 
 // Way appends the peers that a message passes, its origin first. It adds none if there is no such way.
 func Way(hops []roster.ID, l *overlay.Layout, m wire.Message) []roster.ID {

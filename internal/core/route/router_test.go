@@ -73,11 +73,11 @@ func TestADetourLeadsBackTheSameWayAndIsOnlyForProbes(t *testing.T) {
 		for range 300 {
 			holder, path := roster.ID(random.IntN(len(routers))), random.IntN(l.Paths())
 			via := routers[holder].Neighbours[random.IntN(len(routers[holder].Neighbours))]
-			probe := wire.Message{Kind: wire.Probe}.Along(path, holder, l.At(random.IntN(l.Committees()), path)).Through(via)
+			probe := wire.Message{Kind: wire.Ask}.Along(path, holder, l.At(random.IntN(l.Committees()), path)).Through(via)
 			if way := route.Way(nil, l, probe); slices.Contains(way[1:], holder) || probe.To == via {
 				continue // No detour passes one of its ends twice.
 			}
-			missing := wire.Message{Kind: wire.Missing}.Along(path, probe.To, holder).Through(via)
+			missing := wire.Message{Kind: wire.Receipt}.Along(path, probe.To, holder).Through(via)
 			there, back := route.Way(nil, l, probe), route.Way(nil, l, missing)
 			if slices.Reverse(back); !slices.Equal(there, back) || there[1] != via {
 				t.Fatalf("%+v goes by %v, and back by %v", probe, there, back)

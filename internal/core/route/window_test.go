@@ -56,14 +56,14 @@ func TestOnlyGossipPassesAFullWindow(t *testing.T) {
 		}
 	}
 	for range 3 {
-		p[0].Send(1, wire.Message{Kind: wire.Batch, Body: make([]byte, params.Window/32)})
+		p[0].Send(1, wire.Message{Kind: wire.Level, Body: make([]byte, params.Window/32)})
 	}
-	expect(0, wire.Batch, wire.Batch)
+	expect(0, wire.Level, wire.Level)
 	p[0].Send(1, gossip.Names(wire.Announce, gossip.Proofs, wire.Period{}, nil))
 	p[0].Send(1, gossip.Names(wire.Fetch, gossip.Updates, wire.Period{}, nil))
 	expect(params.Tick, wire.Fetch)
 	p.carry(params.Tick, 1)
-	expect(2*params.Tick, wire.Batch, wire.Announce)
+	expect(2*params.Tick, wire.Level, wire.Announce)
 }
 
 // A link that carries 20 kB a second is offered ten times that in long proposals, and a short one each second.
@@ -120,7 +120,7 @@ func TestAVoteOvertakesWaitingBatchesOfItsOwnLength(t *testing.T) {
 	const batches = 1000
 	p, body := newPair(), make([]byte, 1000)
 	for range batches {
-		p[0].Send(1, wire.Message{Kind: wire.Batch, Body: body})
+		p[0].Send(1, wire.Message{Kind: wire.Level, Body: body})
 	}
 	p.carry(0, 0)
 	p[0].Send(1, wire.Message{Kind: wire.Vote, Body: body})
@@ -163,11 +163,11 @@ func TestLinksAreFullOnlyWhileMostAreSlow(t *testing.T) {
 func TestWhatHasWaitedForRoomWaitsForNoSlot(t *testing.T) {
 	p := newPair()
 	p.carry(0, 1)
-	p[0].Send(1, wire.Message{Kind: wire.Batch, Body: make([]byte, params.Window/16)})
-	p[0].Send(1, wire.Message{Kind: wire.Reports, Lazy: true})
+	p[0].Send(1, wire.Message{Kind: wire.Level, Body: make([]byte, params.Window/16)})
+	p[0].Send(1, wire.Message{Kind: wire.Page, Lazy: true})
 	p.carry(0, 0)
 	p.carry(params.Tick, 1)
-	if got := p.carry(params.Tick, 0); !slices.Equal(got, []wire.Kind{wire.Reports}) {
+	if got := p.carry(params.Tick, 0); !slices.Equal(got, []wire.Kind{wire.Page}) {
 		t.Errorf("once there was room it sent %v", got)
 	}
 }
@@ -189,7 +189,7 @@ func TestSlowEchoesMakeFewFrames(t *testing.T) {
 					_ = ls.Hear(now.Mono, other, m)
 				}
 			})
-			ls.Send(other, wire.Message{Kind: wire.Copies, Body: make([]byte, 300), Lazy: true})
+			ls.Send(other, wire.Message{Kind: wire.Bodies, Body: make([]byte, 300), Lazy: true})
 			wires[i][tick%onTheWay] = nil
 			ls.Flush(now, wire.Period{}, func(_ roster.ID, frame []byte) { wires[i][tick%onTheWay], sent = bytes.Clone(frame), sent+1 })
 		}

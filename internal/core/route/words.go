@@ -1,6 +1,6 @@
 package route
 
-// This file has what links show of the network's load: neighbours' words for the pace, and full lines.
+// This file has what links show of the network's load: neighbours' words for the tempo, and full lines.
 
 import (
 	"slices"
@@ -11,13 +11,10 @@ import (
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // Load is what the links to some neighbours show together. It is zero if none of them is heard.
 type Load struct {
-	// Most is the pace that most of them can afford, and Few that which a quarter can.
-	Most, Few flow.Pace
 	// Tempo is that which most of them need.
 	Tempo flow.TempoWord
 	// Full says that most of the links are holding messages up.
@@ -38,9 +35,8 @@ func (ls *Links) Load(now time.Duration, neighbours []roster.ID) Load {
 	if len(heard) == 0 {
 		return Load{}
 	}
-	most, word := len(heard)/2+1, func(l *link) flow.Pace { return l.word }
+	most := len(heard)/2 + 1
 	return Load{
-		Most: highest(heard, most, word), Few: highest(heard, len(heard)*3/4+1, word),
 		Tempo:     highest(heard, most, func(l *link) flow.TempoWord { return l.tempo }),
 		Full:      lo.CountBy(heard, func(l *link) bool { return now < l.window.fullUntil }) >= most,
 		Strain:    float64(highest(heard, most, func(l *link) time.Duration { return l.delay() })) / float64(ls.slowEcho()),
@@ -67,18 +63,7 @@ func (l *link) latelyFull(now time.Duration) bool {
 	return l.window.fullUntil > 0 && now < l.window.fullUntil+params.PressedFor
 }
 
-// spares says whether a message is kept from a neighbour whose line is full, and who can afford far less than this peer, or has a limit where this has none.
-// A line serves its links equally, so one long message on each would leave too little for the one that brings an update.
-func (ls *Links) spares(l *link, m *wire.Message) bool {
-	const farLess = 4
-	if !l.latelyFull(ls.flushedAt) || l.word == 0 || ls.Word > 0 && farLess*l.word.PerSecond() > ls.Word.PerSecond() {
-		return false
-	}
-	keepsCurrent := m.Kind == wire.Update || m.Kind == wire.Head || params.ClassOf(params.QueuedAs(*m)).Name == params.Gossip
-	return !keepsCurrent && (m.Loud || len(m.Body) > params.LongBytes)
-}
-
-// Reword returns a heartbeat's body with another word, for both the pace and the tempo.
-func Reword(body []byte, word flow.Pace) []byte {
-	return append(slices.Clone(body[:max(0, len(body)-2)]), byte(word), byte(word))
+// Reword returns a heartbeat's body with another word for the tempo.
+func Reword(body []byte, word flow.TempoWord) []byte {
+	return append(slices.Clone(body[:max(0, len(body)-1)]), byte(word))
 }

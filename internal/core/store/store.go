@@ -32,9 +32,6 @@ var secret = maphash.MakeSeed()
 // Key stands for an item in an index that must be small.
 func Key(item evidence.Item) uint64 { return maphash.String(secret, string(item)) }
 
-// RenewalKey stands for those renewals of an item that are counted with one epoch's reports.
-func RenewalKey(item, dated uint64) uint64 { return maphash.Comparable(secret, [2]uint64{item, dated}) }
-
 func sum(bytes []byte) uint32 { return uint32(maphash.Bytes(secret, bytes)) }
 
 // Ref is where some bytes are in an epoch's file, with their checksum. The zero value is nowhere.

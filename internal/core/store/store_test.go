@@ -14,7 +14,7 @@ import (
 )
 
 func message(epoch uint64, body string) wire.Message {
-	return wire.Message{Kind: wire.Batch, Period: wire.Period{Version: 1, Epoch: epoch}, Body: []byte(body)}
+	return wire.Message{Kind: wire.Update, Period: wire.Period{Version: 1, Epoch: epoch}, Body: []byte(body)}
 }
 
 func TestWhatIsReadIsWhatWasAppended(t *testing.T) {

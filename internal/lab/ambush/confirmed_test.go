@@ -5,16 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // Three relays have saved an item. Long after that its home and twin lose their disks, but the relays keep theirs.
 func TestAReportOutlivesItsWipedKeepersWhileItsHolderHasItsDisk(t *testing.T) {
-	if knownbug.OpenInOldPlane(t, "H210", `promise 1`) {
-		return
-	}
 	w := newTown(t, 42, 10*time.Second, withAnHour, inSevens)
 	item := w.claimAt(0)
 	keepers := w.firstCommittees(item, 2)
@@ -34,9 +30,6 @@ func TestAReportOutlivesItsWipedKeepersWhileItsHolderHasItsDisk(t *testing.T) {
 
 // Every machine loses power, and all are back at once. Promise 3 excuses a restart for 10 s.
 func TestTalliesAreBackSecondsAfterAPowerCutFromWhichAllReturn(t *testing.T) {
-	if knownbug.OpenInOldPlane(t, "S201", `after the power came back`) {
-		return
-	}
 	for _, peers := range []int{7, 34} {
 		t.Run(fmt.Sprint(peers, " peers"), func(t *testing.T) {
 			w := newTown(t, peers, time.Minute, withAnHour)
@@ -60,9 +53,6 @@ func TestTalliesAreBackSecondsAfterAPowerCutFromWhichAllReturn(t *testing.T) {
 // Each of these has, among few peers, a size that only large networks have by default.
 // A copy comes every eight epochs, and a reseed after each.
 func TestASlowCampaignIsListedInANetworkOfAnyShape(t *testing.T) {
-	if knownbug.OpenInOldPlane(t, "W210", `promise 1`) {
-		return
-	}
 	for name, shape := range map[string]func(*roster.Sizes){
 		"two hops":       func(s *roster.Sizes) { s.Hops = 2 },
 		"a small sample": func(s *roster.Sizes) { s.Sample = 30 },
@@ -117,9 +107,6 @@ func floodWithSharedClaims(t *testing.T, perSecond int) (checks int) {
 // Both floods are far beyond what the roster plans for.
 func TestALargerFloodOfSharedClaimsCostsLittleMore(t *testing.T) {
 	t.Parallel()
-	if knownbug.OpenInOldPlane(t, "Q210", `under ten times that`) {
-		return
-	}
 	small, large := floodWithSharedClaims(t, 50), floodWithSharedClaims(t, 500)
 	if large > 2*small {
 		t.Errorf("an honest peer checks %d signatures under one flood, and %d under ten times that", small, large)

@@ -102,11 +102,3 @@ func both(matchers ...scene.Matcher) scene.If {
 		return !slices.ContainsFunc(matchers, func(x scene.Matcher) bool { return !x.Matches(from, to, m) })
 	}
 }
-
-// oldPlaneOnly is for a rule about messages that the plane of streams does without. There it may meet none.
-func oldPlaneOnly(r *scene.Rule) *scene.Rule {
-	if !oldPlane {
-		r.MayBeIdle()
-	}
-	return r
-}

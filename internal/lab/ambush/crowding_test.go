@@ -73,9 +73,6 @@ func TestAnItemIsListedThoughItsCrowdedOutHoldersComeInTurn(t *testing.T) {
 func crowdOutOfBothKeepers(t *testing.T, relays int) {
 	w, item, holders := crowdBothKeepers(t, relays)
 	w.save(item, holders[:relays]...)
-	if r, _ := w.peers[holders[0]].Report(item, 1); oldPlane && r.Attempt < 2 {
-		t.Fatalf("setting up: the relay's report is saved at its committee %d", r.Attempt)
-	}
 	w.deliver(item, holders[relays:4]...)
 	w.wantListed(item, holders[4], 4)
 }

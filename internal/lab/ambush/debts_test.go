@@ -151,9 +151,6 @@ func TestPeersThatMissedAListingDoNotRepeatItOrWaitForIt(t *testing.T) {
 		w.parted = nil
 		w.relink()
 		w.await("all to be current", 20*time.Second, func() bool { return w.countStale(all...) == 0 })
-		if oldPlane && w.debts(all[:5]...) != 5 {
-			t.Fatalf("setting up: the five have %d debts", w.debts(all[:5]...))
-		}
 		w.during((params.DoubtfulTries+3)*w.Genesis.Epoch, func() {
 			if w.peers[8].List().Entries() > 0 || w.countStale(all...) > 0 {
 				t.Fatalf("in epoch %d the peers say %v", w.epoch(), w.verdicts(item, all...))
@@ -311,12 +308,7 @@ func TestCopiesThatMetWithinTheWindowAreListedAfterACutThatOutlastsIt(t *testing
 func TestWhatAVersionSavedIsShownThoughItLapsedBeforeThatBegan(t *testing.T) {
 	w, _, five, rest := crossing{joins: true, madeInCut: true}.play(t)
 	item, holders, all := w.claimAt(0), rest[1:5], slices.Concat(five, rest)
-	if oldPlane {
-		w.save(item, holders...)
-		w.wipe(holders...)
-	} else { // Streams save nothing under a version that has not begun.
-		w.deliver(item, holders...)
-	}
+	w.deliver(item, holders...) // Nothing is saved under a version that has not begun.
 	w.run(7 * w.Genesis.Epoch)
 	w.parted = nil
 	w.relink()

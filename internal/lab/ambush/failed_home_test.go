@@ -21,7 +21,7 @@ func TestOneLiarCannotHideAFailedHome(t *testing.T) {
 			w.run(time.Second)
 			liar := receipt.Origin
 			w.kill(slices.DeleteFunc(home, func(id roster.ID) bool { return id == liar })...)
-			oldPlaneOnly(w.Drop(scene.Routed, scene.To(liar)))
+			w.Drop(scene.Routed, scene.To(liar)).MayBeIdle()
 			w.keepFrom(item, liar).MayBeIdle()
 			w.acts = func() {
 				if replays && w.elapsed%time.Second == 0 {

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -47,7 +45,7 @@ func saveAtDifferentFallbacks(t *testing.T, unaided bool) {
 			w.kill(down...)
 			if unaided {
 				w.hush(scene.From(holders[0]), scene.For(down...))
-				oldPlaneOnly(w.Drop(w.passedOn(holders)))
+				w.Drop(w.passedOn(holders)).MayBeIdle()
 			}
 			cut := w.Drop(scene.Reports, scene.From(holders[0]), scene.For(w.Layout.Members(first)...))
 			w.deliver(item, holders[0])
@@ -126,9 +124,6 @@ func TestAReportOutlivesItsHolderThoughTheTwinSignedUnasked(t *testing.T) {
 			w.kill(home...)
 			w.deliver(item, holders[0])
 			w.save(other, holders[0])
-			if r, _ := w.peers[holders[0]].Report(other, 1); oldPlane && len(r.Receipt.Digests) != 2 {
-				t.Fatal("setting up: the receipt does not cover both")
-			}
 			if restarts {
 				w.restart(holders[0])
 			}
@@ -154,7 +149,7 @@ func TestAReportOutlivesItsHolderThoughTheTwinNeverHeardItAsk(t *testing.T) {
 	twin := w.Layout.Members(w.Assign(other).Home)
 	holders := w.others(5, home, twin)
 	w.kill(home...)
-	late, asked := oldPlaneOnly(w.Hold(scene.Receipts, scene.To(holders[0]))), w.Watch(scene.Retries, scene.For(twin...))
+	late, asked := w.Hold(scene.Receipts, scene.To(holders[0])).MayBeIdle(), w.Watch(scene.Retries, scene.For(twin...))
 	w.Drop(scene.Retries)
 	w.deliver(item, holders[0])
 	w.deliver(other, holders[0])
@@ -162,9 +157,6 @@ func TestAReportOutlivesItsHolderThoughTheTwinNeverHeardItAsk(t *testing.T) {
 	w.run(100 * time.Millisecond)
 	late.Release()
 	w.run(100 * time.Millisecond)
-	if r, _ := w.peers[holders[0]].Report(other, 1); oldPlane && (r.State != peer.Saved || len(r.Receipt.Digests) != 2) {
-		t.Fatal("setting up: no receipt covers both")
-	}
 	w.LiftAll()
 	w.save(item, holders[0])
 	w.kill(holders[0])
@@ -238,7 +230,7 @@ func (w *world) wantAtHome(item evidence.Item, holder roster.ID) {
 	w.Helper()
 	home, twin := w.Layout.Members(w.Assign(item).Home), w.Layout.Members(w.Assign(item).Committee(1))
 	w.restart(home...)
-	w.run(params.PassEvery(20*time.Second) + 3*time.Second)
+	w.run(13 * time.Second)
 	w.kill(twin...)
 	w.wantHolder(home[0], item, 1, holder)
 }

@@ -36,7 +36,7 @@ func (w *world) mailTheFiler() (saved []evidence.Item) {
 func TestReportsAreHandedOverOnceTheirHolderNoLongerSeesToThem(t *testing.T) {
 	const asker = 4
 	w := newFilersTown(t)
-	loss := oldPlaneOnly(w.Drop(scene.Reports|scene.Batches, scene.Under(2), scene.From(filer)))
+	loss := w.Drop(scene.Reports|scene.Batches, scene.Under(2), scene.From(filer)).MayBeIdle()
 	items := w.mailTheFiler()
 	w.run(40*time.Second - w.elapsed)
 	w.kill(filer)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -69,9 +68,6 @@ func wipeAfterARenewal(t *testing.T, epoch uint64) {
 
 // The holder's report has reached its committee. It goes down with no receipt, and misses the whole listing.
 func TestAMemberThatMissedAListingDoesNotRepeatItForARenewal(t *testing.T) {
-	if knownbug.OpenInOldPlane(t, "Y90", `it is listed again`) {
-		return
-	}
 	w := newTown(t, 7, 10*time.Second, withAnHour)
 	w.runInto(2, time.Second)
 	item, lost := w.item(evidence.Stamp), w.Drop(scene.Receipts|scene.Signatures|scene.Updates|scene.Votes, scene.To(0))

@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/samber/lo"
-
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -184,7 +182,7 @@ func TestRenewalsWaitForReceipts(t *testing.T) {
 	w.pileUp(relay)
 	mail := w.status(relay).PendingReports
 	w.run(12 * w.Genesis.Epoch)
-	if stored := w.status(member).TalliedReports; stored > lo.Ternary(oldPlane, mail/4, mail) || w.status(relay).PendingReports != mail {
+	if stored := w.status(member).TalliedReports; stored > mail || w.status(relay).PendingReports != mail {
 		t.Errorf("of %d reports, %d are pending, and a member has lately stored %d", mail, w.status(relay).PendingReports, stored)
 	}
 	unsigned.Lift()

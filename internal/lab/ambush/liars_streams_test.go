@@ -1,5 +1,3 @@
-//go:build streams
-
 package ambush
 
 import (
@@ -20,7 +18,7 @@ const firstWay = scene.Copies
 // suspicions counts the Wants that tell a liar to verify what it sends. That is what a forged row earns in place of a ban.
 func (s *stage) suspicions() (count uint64) {
 	for _, m := range s.heard {
-		if want, err := plane.ReadNames(m.Body); m.Kind == plane.Want && err == nil && want.Flag {
+		if want, err := plane.ReadNames(m.Body); m.Kind == wire.Want && err == nil && want.Flag {
 			count++
 		}
 	}
@@ -36,14 +34,14 @@ func (s *stage) isMuffled() bool {
 
 // serves says whether a liar's page had some row.
 func (s *stage) serves(test func(plane.Row) bool) bool {
-	return slices.ContainsFunc(s.said, func(m wire.Message) bool { return m.Kind == plane.Page && slices.ContainsFunc(rowsIn(m), test) })
+	return slices.ContainsFunc(s.said, func(m wire.Message) bool { return m.Kind == wire.Page && slices.ContainsFunc(rowsIn(m), test) })
 }
 
 // states says whether a liar's Level had some statement.
 func (s *stage) states(test func(plane.Statement) bool) bool {
 	return slices.ContainsFunc(s.said, func(m wire.Message) bool {
 		level, err := plane.ReadLevel(m.Body)
-		return m.Kind == plane.Level && err == nil && level.Call > 0 && test(level.Statement)
+		return m.Kind == wire.Level && err == nil && level.Call > 0 && test(level.Statement)
 	})
 }
 
@@ -80,7 +78,7 @@ func TestAttacksOnStreamsReachHonestPeers(t *testing.T) {
 			return s.saying(nil, scene.Cursors) > 0 && !s.serves(func(r plane.Row) bool { return r.Marks&plane.Own == 0 })
 		}},
 		{"names that are never served", trace.Line{Attack: trace.Tease}, func(s *stage) bool {
-			return s.hearing(scene.Wants) > 0 && !slices.ContainsFunc(s.said, func(m wire.Message) bool { return m.Kind == plane.Bodies })
+			return s.hearing(scene.Wants) > 0 && !slices.ContainsFunc(s.said, func(m wire.Message) bool { return m.Kind == wire.Bodies })
 		}},
 		{"others' reports called the liar's own", trace.Line{Attack: trace.Repeat}, func(s *stage) bool {
 			return s.serves(func(r plane.Row) bool { return r.Marks&plane.Own != 0 && r.Marks&(plane.ToTwin<<1) != 0 })
@@ -88,7 +86,7 @@ func TestAttacksOnStreamsReachHonestPeers(t *testing.T) {
 		{"credit that is withheld", trace.Line{Attack: trace.Throttle}, func(s *stage) bool {
 			return slices.ContainsFunc(s.said, func(m wire.Message) bool {
 				ack, err := plane.ReadAck(m.Body)
-				return m.Kind == plane.Ack && err == nil && ack.Credit == [plane.Lanes]uint64{}
+				return m.Kind == wire.Ack && err == nil && ack.Credit == [plane.Lanes]uint64{}
 			})
 		}},
 	} {

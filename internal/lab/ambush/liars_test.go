@@ -148,9 +148,6 @@ func (s *stage) proves(test func(rules.Proof) bool) func(wire.Message) bool {
 func TestAttacksReachHonestPeers(t *testing.T) {
 	t.Parallel()
 	calm := play(t, trace.Line{})
-	if retries := calm.hearing(scene.Retries); oldPlane && retries > 0 { // Streams ask for every receipt so.
-		t.Errorf("with no attack, liars heard %d retries", retries)
-	}
 	more := func(times int, purposes scene.Purpose) func(*stage) bool {
 		return func(s *stage) bool { return s.saying(nil, purposes) > times*calm.saying(nil, purposes) }
 	}
@@ -290,7 +287,7 @@ func playWide(t *testing.T, attack string) *stage {
 		s.deliver(s.campaigns[i], s.honest[:20]...)
 		s.run(time.Second)
 	}
-	s.run(params.RoundEvery(s.Genesis.Epoch))
+	s.run(max(s.Genesis.Epoch/4, 5*params.Heartbeat))
 	return s
 }
 

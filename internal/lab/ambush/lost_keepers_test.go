@@ -82,15 +82,11 @@ func (w *world) running() (ids []roster.ID) {
 func inSevens(s *roster.Sizes) { s.CommitteeSize = 7 }
 
 func TestAVersionThatDropsASignerHidesNoLossFromThoseWhoWereAway(t *testing.T) {
-	if !knownbug.OpenInOldPlane(t, "J100", lowTally) {
-		dropASigner(t, (*world).kill, (*world).restart)
-	}
+	dropASigner(t, (*world).kill, (*world).restart)
 }
 
 func TestAVersionThatDropsASignerHidesNoLossFromThoseWhoWereCutOff(t *testing.T) {
-	if !knownbug.OpenInOldPlane(t, "Y121", lowTally) {
-		dropASigner(t, (*world).setApart, func(w *world, _ ...roster.ID) { w.setApart() })
-	}
+	dropASigner(t, (*world).setApart, func(w *world, _ ...roster.ID) { w.setApart() })
 }
 
 // Four of seven save a report while the rest are away. A version drops one of the four, and the other three lose their disks.
@@ -112,9 +108,6 @@ func dropASigner(t *testing.T, leave, comeBack func(*world, ...roster.ID)) {
 
 // Six of eleven save a report while the rest are away, and a version drops all six. No disk is lost.
 func TestAVersionThatDropsEverySignerHidesNoLoss(t *testing.T) {
-	if knownbug.OpenInOldPlane(t, "Y122", lowTally) {
-		return
-	}
 	w := newTown(t, 11, 10*time.Second, withAnHour)
 	item, signers, away := w.item(evidence.Claim), span(0, 6), span(6, 11)
 	w.save(item, 1)
@@ -137,9 +130,6 @@ func TestAVersionThatDropsEverySignerHidesNoLoss(t *testing.T) {
 // One of an item's keepers is away while a report is saved. The rest, and the holder, lose their disks.
 // They are down while a reseed deals that one into the item's new home.
 func TestAKeeperThatWasAwayDoesNotVouchForItsOldCommitteeAfterAReseed(t *testing.T) {
-	if knownbug.OpenInOldPlane(t, "J103", lowTally) {
-		return
-	}
 	w := newTown(t, 42, 10*time.Second, withAnHour, inSevens)
 	next := w.Next(16, func(d *roster.Draft) { d.Sizes = w.Roster.Sizes })
 	item := w.claimAt(0)
@@ -165,9 +155,6 @@ func TestAKeeperThatWasAwayDoesNotVouchForItsOldCommitteeAfterAReseed(t *testing
 
 // The tally as a whole is stale here. But a member's signed count is shown to clients too.
 func TestAWipedHomeSignsNoLowCountWhileItsTwinIsDown(t *testing.T) {
-	if knownbug.OpenInOldPlane(t, "J104", `Honest members signed \[0`) {
-		return
-	}
 	w := newTown(t, 42, 10*time.Second, withAnHour, inSevens)
 	item, home := w.claimAt(0), w.Layout.Members(0)
 	w.save(item, home[0])
@@ -180,9 +167,6 @@ func TestAWipedHomeSignsNoLowCountWhileItsTwinIsDown(t *testing.T) {
 
 // A member has joined with the version in force. An item's home and twin, one of which it is in, lose their disks.
 func TestAWipedNewcomerHidesNoLossOfAHomeAndItsTwin(t *testing.T) {
-	if knownbug.OpenInOldPlane(t, "Y120", lowTally) {
-		return
-	}
 	w := newTown(t, 41, 10*time.Second, withAnHour, inSevens)
 	key := sig.FromSeed([32]byte{1})
 	next := w.Next(3, func(d *roster.Draft) {

@@ -114,7 +114,7 @@ func TestALogIsReadOnceItsRosterVersionHasCome(t *testing.T) {
 	w.kill(gone)
 	w.run(time.Second)
 
-	oldPlaneOnly(w.Drop(scene.Receipts))
+	w.Drop(scene.Receipts).MayBeIdle()
 	for _, id := range append(keepers, holder) {
 		w.peers[id].rosters = []*roster.Roster{w.Roster}
 		w.restart(id)

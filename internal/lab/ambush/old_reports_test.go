@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -107,9 +106,6 @@ func TestLateReportsMeetNoneThatHadExpiredBeforeThem(t *testing.T) {
 }
 
 func TestLateReportsMeetThoseThatExpiredBeforeARosterVersion(t *testing.T) {
-	if knownbug.OpenInOldPlane(t, "Y40", `waited .* for the listing`) {
-		return
-	}
 	w, item := cutPastTheWindow(t, evidence.Stamp)
 	w.change(w.Next(w.epoch() + 2))
 	w.run(8 * w.Genesis.Epoch)
@@ -198,9 +194,6 @@ func TestAFurtherCopyListsALapsedItemAfterItsRelayWasAway(t *testing.T) {
 
 // Only one relay has a stamp of the second source. It gets a copy through the first in the last epoch in which that stamp counts.
 func TestAFurtherCopyProvesAnItemThoughItsHoldersOldStampIsNeeded(t *testing.T) {
-	if knownbug.OpenInOldPlane(t, "Y41", `for the second listing`) {
-		return
-	}
 	const relay, asker = 6, 4
 	w := distrustful(t, 7, func(s *roster.Sizes) { s.Window.Seconds = int(10 * rulestest.Epoch.Seconds()) })
 	item, dated := w.item(evidence.Stamp), w.epoch()

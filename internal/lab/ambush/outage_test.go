@@ -29,7 +29,7 @@ func TestProbesAreMadeAgainAfterAnOutage(t *testing.T) {
 			outage := true
 			n.Drop(scene.Reports|scene.Checks, scene.While(&outage))
 			n.Drop(scene.Updates, scene.To(holder), scene.While(&outage))
-			oldPlaneOnly(n.Drop(scene.Reports, scene.To(append(slices.Clone(liars), liar)...)))
+			n.Drop(scene.Reports, scene.To(append(slices.Clone(liars), liar)...)).MayBeIdle()
 			n.run(step)
 			n.receipt(liar, len(liars), r)
 			n.run(18 * time.Second)

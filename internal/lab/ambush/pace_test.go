@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -77,9 +76,6 @@ func lateHome(t *testing.T, distance time.Duration) (w *world, liars []roster.ID
 
 func TestLiarsWhoHoldACommitteeDoNotPressItsMembers(t *testing.T) {
 	t.Parallel()
-	if knownbug.OpenInOldPlane(t, "A130", `has a tempo of`) {
-		return
-	}
 	for _, distance := range []time.Duration{0, 50 * time.Millisecond, 150 * time.Millisecond} {
 		w, liars := lateHome(t, distance)
 		for _, id := range w.others(16, liars) {

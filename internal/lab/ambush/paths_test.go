@@ -44,7 +44,7 @@ func TestForgeriesCloseNoHonestPath(t *testing.T) {
 			for _, victim := range victims {
 				n.say(liar, n.packed(scene.FirstTries, n.forgery(item, victim)).Along(path, victim, member), member)
 			}
-			if n.run(step); !n.wasLiedTo(member) && (oldPlane || committee != 0) { // Streams ignore an Ask that is off its path.
+			if n.run(step); !n.wasLiedTo(member) && committee != 0 { // An Ask that is off its path is ignored.
 				t.Fatal("the forgeries never came")
 			}
 			for _, victim := range victims {
@@ -143,9 +143,8 @@ func TestQuestionsCannotFillTheLinksOfACommittee(t *testing.T) {
 		}
 		n.say(from, n.message(wire.Question, question{Nonce: nonce, Item: item}.Pack()).Along(path, liar, member), member)
 	}
-	if !oldPlane { // The answers wait for Levels, and are then all due at once.
-		n.await("an answer", peer.TallyTimeout, func() bool { return *toLiar > 1<<10 })
-	}
+	// The answers wait for Levels, and are then all due at once.
+	n.await("an answer", peer.TallyTimeout, func() bool { return *toLiar > 1<<10 })
 	if n.run(step); *toLiar == 0 || max(*toMate, *toLiar) > 512<<10 {
 		t.Errorf("the answers put %d bytes on the link to a mate, and %d on that to the asker", *toMate, *toLiar)
 	}

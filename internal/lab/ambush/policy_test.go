@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -310,9 +309,6 @@ func TestASampledClaimMeetsThatOfAHolderWithANewKey(t *testing.T) {
 
 // A claim without a draw has the highest ticket, which is in no sample.
 func TestASampledClaimMeetsThatOfAHolderThatHasLostItsOldKey(t *testing.T) {
-	if knownbug.OpenInOldPlane(t, "T40", `is not listed after two epochs`) {
-		return
-	}
 	w, item := changeKey(t, false, nearlyAllReport)
 	w.save(item, 1, 2, 3)
 	w.wantListed(item, 4, 4)

@@ -3,7 +3,6 @@ package ambush
 import (
 	"testing"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -27,8 +26,5 @@ func aFourthCopyAfterARekey(t *testing.T, epoch uint64) {
 func TestAClaimListsSoonAfterItsHolderHasChangedItsKey(t *testing.T) { aFourthCopyAfterARekey(t, 10) }
 
 func TestAClaimListsLongAfterItsHolderHasChangedItsKey(t *testing.T) {
-	if knownbug.OpenInOldPlane(t, "J111", `is not listed after two epochs`) {
-		return
-	}
 	aFourthCopyAfterARekey(t, 25)
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
@@ -69,9 +68,6 @@ func TestMembersThatAreAllWipedAreNoNewNetwork(t *testing.T) {
 
 // Their folders are then just those of founders who have copied them, and start late.
 func TestMembersThatAreAllRestoredFromBeforeTheirFirstRunAreNoNewNetwork(t *testing.T) {
-	if knownbug.OpenInOldPlane(t, "H16", `Honest members signed \[0 0 0`) {
-		return
-	}
 	wipeEveryMember(t, func(*world) {})
 }
 

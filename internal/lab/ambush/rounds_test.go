@@ -36,10 +36,9 @@ func TestASavedReportOutlivesACrashJustAfter(t *testing.T) {
 	honest, liars := w.seated(2, w.strangers(holder, 2)[:len(home)/3])
 	others := w.others(4, home, []roster.ID{holder})
 	w.bury(item, liars)
-	w.pause(true, honest...)                // They are a tenth of a second farther away than the liars.
-	if w.deliver(item, holder); !oldPlane { // Its receipt waits for the next sync, unless a client does.
-		w.peers[holder].Hasten(item)
-	}
+	w.pause(true, honest...) // They are a tenth of a second farther away than the liars.
+	w.deliver(item, holder)
+	w.peers[holder].Hasten(item) // Its receipt waits for the next sync, unless a client does.
 	w.await("the receipt", 200*time.Millisecond, func() bool { return w.saved(item, holder) })
 	w.kill(honest...)
 	w.pause(false, honest...)
@@ -80,7 +79,7 @@ func (w *world) strand() (item evidence.Item, holder roster.ID, liars []roster.I
 	liars = append(liars, carriers...)
 	// An earlier item shows which neighbours the holder takes for its detours.
 	earlier := w.claimAt(home)
-	oldPlaneOnly(w.Watch(scene.From(holder), scene.Detoured, scene.For(honest...))).Do(func(_, to roster.ID, _ wire.Message) {
+	w.Watch(scene.From(holder), scene.Detoured, scene.For(honest...)).MayBeIdle().Do(func(_, to roster.ID, _ wire.Message) {
 		if !slices.Contains(liars, to) {
 			liars = append(liars, to)
 		}
@@ -98,7 +97,7 @@ func TestASavedReportOutlivesItsOnlyHonestSignersDisk(t *testing.T) {
 	item, home, holder := w.claimAt(0), w.Layout.Members(0), w.Layout.At(1, 0)
 	signer, liars, rest := home[0], home[1:w.Layout.Majority(0)], home[w.Layout.Majority(0):]
 	others := w.others(4, home, []roster.ID{holder})
-	unheard := oldPlaneOnly(w.Drop(scene.Shares|scene.Batches, scene.To(rest...), scene.Naming(item)))
+	unheard := w.Drop(scene.Shares|scene.Batches, scene.To(rest...), scene.Naming(item)).MayBeIdle()
 	w.pause(true, rest...)
 	w.save(item, holder)
 	w.wipe(append([]roster.ID{signer}, liars...)...) // So the liars deny it too.

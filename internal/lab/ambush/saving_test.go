@@ -152,7 +152,7 @@ func TestOneTrueReportCarriesNoRepeatsWithIt(t *testing.T) {
 	n.run(8 * time.Second)
 	n.Watch(scene.Batches).Do(func(from, to roster.ID, m wire.Message) {
 		digests := lo.Map(append(reportsIn(m), old), func(r evidence.Report, _ int) [32]byte { return r.Digest() })
-		if oldPlane && len(reportsIn(m)) > 1 || len(lo.FindDuplicates(digests)) > 0 { // Streams send several new ones together.
+		if len(lo.FindDuplicates(digests)) > 0 {
 			t.Fatalf("member %d passed repeats on to %d", from, to)
 		}
 	})

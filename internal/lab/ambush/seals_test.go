@@ -62,7 +62,7 @@ func TestNoMemberSignsForABatchThatItLacks(t *testing.T) {
 	}
 
 	// However many such seals wait, they hold up neither its true one nor another member's.
-	for range 2 * params.MaxSeals {
+	for range 32 {
 		w.say(liar, w.seal(hidden), w.mates(liar)...)
 	}
 	w.say(liar, w.seal(shown), w.mates(liar)...)

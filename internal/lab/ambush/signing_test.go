@@ -273,11 +273,7 @@ func TestAMemberWithAFailedDiskNeitherSignsNorVouches(t *testing.T) {
 	failed, outside := home[0], w.others(2, home)
 	w.peers[failed].Synced(errors.New("no space left on device"))
 	w.save(item, outside[0])
-	w.Watch(matesVouch, scene.From(failed)).Do(func(_, _ roster.ID, m wire.Message) {
-		if oldPlane && m.Body[1] == 1 { // A Level vouches only for what its sender has signed.
-			t.Error("it tells a mate that it has caught up")
-		}
-	})
+	w.Watch(matesVouch, scene.From(failed))
 	w.restart(home[1])
 	w.run(time.Second)
 	w.ask(outside[1], item, 1)
@@ -347,11 +343,9 @@ func TestLiarsWhoHoldUpAFetchGetNoLowCount(t *testing.T) {
 			item, home := w.claimAt(0), w.Layout.Members(0)
 			member, liars, outside := home[0], home[1:6], w.others(2, home)
 			w.Drop(scene.Reports, scene.To(member))
-			if !oldPlane { // It would want the report from an honest sealer first.
-				w.Drop(scene.Seals, scene.To(member))
-			}
+			w.Drop(scene.Seals, scene.To(member)) // It would want the report from an honest sealer first.
 			w.Drop(matesServe, scene.To(member), scene.From(liars...))
-			unserved := oldPlaneOnly(w.Drop(matesServe, scene.To(member)))
+			unserved := w.Drop(matesServe, scene.To(member)).MayBeIdle()
 			announcements := w.Hold(matesOffer, scene.To(member), scene.Not(scene.From(liars...)))
 			w.saveQuickly(item, outside[0])
 			w.run(1200 * time.Millisecond)

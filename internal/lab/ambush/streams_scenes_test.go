@@ -1,5 +1,3 @@
-//go:build streams
-
 package ambush
 
 import (
@@ -235,8 +233,8 @@ func TestLiarsWhoSayThatTheyLackEverythingCostLittleAndHideNothing(t *testing.T)
 		}
 		ack := plane.AckBody{Nonce: uint64(w.elapsed), Credit: [plane.Lanes]uint64{1 << 30, 1 << 30, 1 << 30}}
 		for _, liar := range liars {
-			w.say(liar, w.message(plane.Hello, plane.HelloBody{Nonce: ack.Nonce}.Pack()), relay)
-			w.say(liar, w.message(plane.Ack, ack.Pack()), relay)
+			w.say(liar, w.message(wire.Hello, plane.HelloBody{Nonce: ack.Nonce}.Pack()), relay)
+			w.say(liar, w.message(wire.Ack, ack.Pack()), relay)
 		}
 	}
 	w.run(30 * time.Second)
@@ -246,7 +244,7 @@ func TestLiarsWhoSayThatTheyLackEverythingCostLittleAndHideNothing(t *testing.T)
 	w.run(3 * time.Second)
 	w.save(item, holders[1:4]...)
 	w.wantListed(item, holders[4], 4)
-	// The old plane allowed 1,600 bytes of probes, beside 2,400 for a report's own tries.
+	// That is 1,600 bytes for repairs, beside 2,400 for a report's own tries.
 	if each := float64(served.Bytes) / perSecond / (w.elapsed - began).Seconds(); each > 1600+2400/3 {
 		t.Errorf("the liars were sent %.0f bytes for each report", each)
 	}
@@ -333,9 +331,9 @@ func TestRequestsForOldShelvesFreezeNoMember(t *testing.T) {
 	}
 	var frame []byte
 	for i := range uint64(4000) {
-		frame = a.message(plane.Hello, plane.HelloBody{Nonce: i}.Pack()).AppendTo(frame)
-		frame = a.message(plane.Ack, plane.AckBody{Nonce: i, Credit: [plane.Lanes]uint64{1 << 30, 1 << 30, 1 << 30}}.Pack()).AppendTo(frame)
-		frame = wire.Message{Kind: plane.Want, Period: a.Period(1 + i%shelves), Body: plane.Names{Names: []plane.Name{{1}}}.Pack()}.AppendTo(frame)
+		frame = a.message(wire.Hello, plane.HelloBody{Nonce: i}.Pack()).AppendTo(frame)
+		frame = a.message(wire.Ack, plane.AckBody{Nonce: i, Credit: [plane.Lanes]uint64{1 << 30, 1 << 30, 1 << 30}}.Pack()).AppendTo(frame)
+		frame = wire.Message{Kind: wire.Want, Period: a.Period(1 + i%shelves), Body: plane.Names{Names: []plane.Name{{1}}}.Pack()}.AppendTo(frame)
 	}
 	a.peers[victim].timer = processorTime
 	served := a.Watch(scene.Copies|scene.Batches, scene.From(victim), scene.To(liar))

@@ -1,5 +1,3 @@
-//go:build streams
-
 package ambush
 
 import (
@@ -21,8 +19,6 @@ import (
 )
 
 // This file has all that the scenes know of the messages of the counting plane of streams.
-
-const oldPlane = false
 
 // trustedAfter is how many true reports a link must bring, for most of its next ones to go unverified.
 const trustedAfter = 4 * params.SpotOdds
@@ -113,14 +109,14 @@ func (t *taps) flushTaps(send func(from, to roster.ID, frame []byte) error) {
 const toStream = "to the stream"
 
 func streaming(lane plane.Lane, marks plane.Marks, shelf wire.Period, reports []evidence.Report) wire.Message {
-	return wire.Message{Kind: plane.Page, Period: shelf, Body: slices.Concat([]byte(toStream), []byte{byte(lane), byte(marks)}, evidence.PackAll(reports))}
+	return wire.Message{Kind: wire.Page, Period: shelf, Body: slices.Concat([]byte(toStream), []byte{byte(lane), byte(marks)}, evidence.PackAll(reports))}
 }
 
 // carrying returns the message that serves one purpose with some reports. Unless it is an Ask, only say can send it.
 func carrying(as scene.Purpose, period wire.Period, reports ...evidence.Report) wire.Message {
 	switch as {
 	case scene.FirstTries, scene.Retries:
-		return wire.Message{Kind: plane.Ask, Period: period, Body: plane.AskBody{Reports: reports}.Pack()}
+		return wire.Message{Kind: wire.Ask, Period: period, Body: plane.AskBody{Reports: reports}.Pack()}
 	case scene.Copies:
 		return streaming(plane.FirstLane, plane.Own|plane.ToKeepers, period, reports)
 	case scene.Shares, scene.Batches:
@@ -132,13 +128,13 @@ func carrying(as scene.Purpose, period wire.Period, reports ...evidence.Report) 
 // rowsIn returns those of a page, an Ask or Bodies, if it can be read.
 func rowsIn(m wire.Message) []plane.Row {
 	switch m.Kind {
-	case plane.Page:
+	case wire.Page:
 		page, _ := plane.ReadPage(m.Body)
 		return page.Rows
-	case plane.Bodies:
+	case wire.Bodies:
 		bodies, _ := plane.ReadBodies(m.Body)
 		return bodies.Rows
-	case plane.Ask:
+	case wire.Ask:
 		ask, _ := plane.ReadAsk(m.Body)
 		return lo.Map(ask.Reports, func(r evidence.Report, _ int) plane.Row { return plane.Row{Report: r} })
 	}

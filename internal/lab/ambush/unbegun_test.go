@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
@@ -25,9 +24,6 @@ func (w *world) growBehindACut() (old, rest []roster.ID) {
 }
 
 func TestATallyLacksNoReportThatIsSavedUnderAVersionWhichHasNotBegun(t *testing.T) {
-	if knownbug.OpenInOldPlane(t, "K212", `the old side's tally has the holders \[\]`) {
-		return
-	}
 	w := newTown(t, 7, 20*time.Second)
 	old, rest := w.growBehindACut()
 	item, holder := w.claimAt(0), rest[0]

@@ -89,7 +89,7 @@ func TestOffersOfNothingCostNothingOnceTaken(t *testing.T) {
 		n.offer(liar, victim, offersEach)
 	}
 	// Or the liars' honest inventories would take the announcements back.
-	oldPlaneOnly(n.Drop(scene.Vouchers, scene.From(liars...)))
+	n.Drop(scene.Vouchers, scene.From(liars...)).MayBeIdle()
 	after := idleTick()
 	if t.Logf("an idle tick took %v before, and %v after", before, after); after > dearerAtMost*before {
 		t.Error("the offers go on costing")

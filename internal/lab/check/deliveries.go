@@ -67,7 +67,7 @@ func (r *run) mayHold(item history.ItemID, within Span) []int {
 	}
 	slices.Sort(peers)
 	return slices.DeleteFunc(slices.Compact(peers), func(p int) bool {
-		return r.tenure[p].To <= within.From || !r.sampledBy(luckiest, item, p)
+		return r.tenure[p].To <= within.From || !r.sampled(item, p)
 	})
 }
 

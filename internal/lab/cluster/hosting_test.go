@@ -81,8 +81,8 @@ func TestAHostedLiarAndItsTwinShareAllLinks(t *testing.T) {
 func TestHostedLiarsAttack(t *testing.T) {
 	c := startHosted(t)
 	check(t, c.Attack(trace.Line{Attack: trace.Flood, By: []int{struck}}))
-	eventually(t, "the flood is measured", func() bool { return c.Deeds().Sent["retries"].Bytes > 0 })
-	eventually(t, "it has reached an honest node", func() bool { return statusAt(t, c.API(0)).Counters["received_bytes_retries"] > 0 })
+	eventually(t, "the flood is measured", func() bool { return c.Deeds().Sent["ask"].Bytes > 0 })
+	eventually(t, "it has reached an honest node", func() bool { return statusAt(t, c.API(0)).Counters["received_bytes_ask"] > 0 })
 }
 
 // In a large network, liars are now and then most of a node's neighbours. Here they and two nodes that are down are.

@@ -21,7 +21,7 @@ type rule struct {
 // ruleFor panics at a kind of the protocol that nobody has thought about. A liar that
 // passed it on honestly would attack nothing there, and every test would pass.
 func ruleFor(kind wire.Kind) rule {
-	if kind == 0 || kind >= wire.Kinds { // Honest peers carry other liars' garbage.
+	if !kind.Known() { // Honest peers carry other liars' garbage.
 		return rule{}
 	}
 	r := rulesByKind[kind]
@@ -68,7 +68,6 @@ var rulesByKind = withPlaneRules([wire.Kinds]*rule{
 
 	wire.Announce:  {say: func(l *Liar, _ roster.ID, _ *wire.Message) bool { return !l.Does(trace.Vouch) }},
 	wire.Inventory: {}, // False ones are made as the summary is heard.
-	wire.Roll:      {}, // It becomes a lie when the announcements before it are withheld.
 	wire.Roster:    {}, // The authorities sign it, so it can only be withheld, as all is from a victim.
 })
 

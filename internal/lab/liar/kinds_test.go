@@ -8,7 +8,7 @@ import (
 
 func TestEveryKindOfMessageHasARule(t *testing.T) {
 	for kind := wire.Kind(1); kind < wire.Kinds; kind++ {
-		if rulesByKind[kind] == nil {
+		if kind.Known() && rulesByKind[kind] == nil {
 			t.Errorf("the liar has no rule for %q", kind)
 		}
 	}

@@ -69,11 +69,11 @@ func (l *Liar) pester(p *plot) {
 			l.forge(echo, to)
 		}
 		if l.Does(trace.Slow) { // An empty summary asks for the names of everything.
-			l.forge(p.message(wire.Summary, []byte{byte(oneOf(l, gossip.Updates, gossip.Batches)), 0}), to)
+			l.forge(p.message(wire.Summary, []byte{byte(gossip.Updates), 0}), to)
 		}
 		l.pesterStreams(p, to)
 		if l.Does(trace.Garbage) || l.Does(trace.Equivocate) {
-			announcement := p.phantoms(oneOf(l, gossip.Updates, gossip.Batches, gossip.Proofs), pestered)
+			announcement := p.phantoms(oneOf(l, gossip.Updates, gossip.Proofs), pestered)
 			announcement.Lazy = true
 			l.forge(announcement, to)
 		}

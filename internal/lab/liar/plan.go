@@ -15,7 +15,6 @@ type plan struct {
 	attacks []string
 	latest  map[string]trace.Line // of each attack
 	buried  map[evidence.Item]bool
-	graves  sieve // of buried
 	framed  map[evidence.Item]bool
 	frames  []evidence.Item // in the order given
 	victims map[roster.ID]bool
@@ -72,7 +71,6 @@ func (l *Liar) obey(line trace.Line) {
 	switch item := l.itemOf(line); line.Attack {
 	case trace.Bury:
 		p.buried[item] = true
-		p.graves.add([]byte(item))
 	case trace.Frame:
 		l.startFraming(item)
 	case trace.Flood, trace.Grind:

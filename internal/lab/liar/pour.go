@@ -1,5 +1,3 @@
-//go:build streams
-
 package liar
 
 // This file is how a liar gets reports onto honest peers' shelves. All take the first two lanes, however many they are.
@@ -12,6 +10,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/plane"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // everywhere binds a report for all of its item's choices.
@@ -90,7 +89,7 @@ func (l *Liar) ask(p *plot, reports []evidence.Report, valid bool) {
 			if len(p.honest) > 0 && !l.oneIn(askOneIn) {
 				continue
 			}
-			m := l.toCommittee(p, p.message(plane.Ask, plane.AskBody{Reports: part}.Pack()), home(part[0]))
+			m := l.toCommittee(p, p.message(wire.Ask, plane.AskBody{Reports: part}.Pack()), home(part[0]))
 			if m.Lazy = true; valid {
 				l.postAlong(p, m)
 			} else if l.deceives(m.To) {

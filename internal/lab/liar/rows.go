@@ -1,5 +1,3 @@
-//go:build streams
-
 package liar
 
 // This file is what a liar does to others' reports in the counting plane of streams.
@@ -25,10 +23,10 @@ const smuggleOneIn = 4
 func storedIn(m wire.Message) (reports []evidence.Report) {
 	var rows []plane.Row
 	switch m.Kind {
-	case plane.Page:
+	case wire.Page:
 		page, _ := plane.ReadPage(m.Body)
 		rows = page.Rows
-	case plane.Bodies:
+	case wire.Bodies:
 		bodies, _ := plane.ReadBodies(m.Body)
 		rows = bodies.Rows
 	}

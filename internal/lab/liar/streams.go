@@ -1,5 +1,3 @@
-//go:build streams
-
 package liar
 
 // This file is what a liar makes up in the counting plane of streams.
@@ -25,19 +23,18 @@ import (
 )
 
 var planeRules = map[wire.Kind]*rule{
-	plane.Page:   {hear: (*Liar).hearPage}, // Its own go through their link's tap.
-	plane.Bodies: {hear: (*Liar).hearBodies, say: (*Liar).sayBodies},
-	plane.Ask: {
+	wire.Page:   {hear: (*Liar).hearPage}, // Its own go through their link's tap.
+	wire.Bodies: {hear: (*Liar).hearBodies, say: (*Liar).sayBodies},
+	wire.Ask: {
 		hear:     func(l *Liar, p *plot, _ roster.ID, m *wire.Message) bool { return l.hearAsk(p, m) },
 		sayAlong: (*Liar).sayAsk,
 	},
-	plane.Hello:    {}, // pesterStreams makes false ones.
-	plane.Ack:      {say: (*Liar).sayAck},
-	plane.Want:     {}, // The tap answers for forged rows.
-	plane.Level:    {say: (*Liar).sayLevel},
+	wire.Hello:     {}, // pesterStreams makes false ones.
+	wire.Ack:       {say: (*Liar).sayAck},
+	wire.Want:      {}, // The tap answers for forged rows.
+	wire.Level:     {say: (*Liar).sayLevel},
 	wire.Seal:      {},
 	wire.Signature: {hear: func(l *Liar, _ *plot, _ roster.ID, _ *wire.Message) bool { return !l.Does(trace.Snub) }, say: (*Liar).saySignature},
-	wire.Window:    {}, // It is never sent.
 }
 
 type question = plane.Question
@@ -77,7 +74,7 @@ func withReports(a plane.Answer, reports []evidence.Report) plane.Answer {
 }
 
 // guise returns a kind of message in which a report can be repeated.
-func (l *Liar) guise() wire.Kind { return plane.Ask }
+func (l *Liar) guise() wire.Kind { return wire.Ask }
 
 // jams is how many seals a liar has made up in an epoch.
 type jams struct{ made int }
@@ -132,8 +129,8 @@ func (l *Liar) pesterStreams(p *plot, to roster.ID) {
 	}
 	if l.Does(trace.Slow) && !l.withholdsCredit() {
 		ack := plane.AckBody{Nonce: l.random.Uint64(), Call: 1, Credit: [plane.Lanes]uint64{math.MaxInt32, math.MaxInt32, math.MaxInt32}}
-		l.forge(p.message(plane.Hello, plane.HelloBody{Nonce: ack.Nonce}.Pack()), to)
-		l.forge(p.message(plane.Ack, ack.Pack()), to)
+		l.forge(p.message(wire.Hello, plane.HelloBody{Nonce: ack.Nonce}.Pack()), to)
+		l.forge(p.message(wire.Ack, ack.Pack()), to)
 	}
 	if l.Does(trace.Garbage) && l.deceives(to) {
 		shelf := p.Rules.Period(oneOf(l, 0, l.random.Uint64N(p.Epoch), p.Epoch, p.Epoch+1, math.MaxUint64))

@@ -1,5 +1,3 @@
-//go:build streams
-
 package liar
 
 // This file is a liar's sessions: what it makes of its core's, and the word that it gives at their ends.
@@ -35,7 +33,7 @@ func (l *Liar) tap(id roster.ID) *splice.Splice {
 func (l *Liar) overhear(from roster.ID, frame []byte) []byte {
 	l.heard = l.rewrite(l.heard[:0], frame, func(m *wire.Message) bool {
 		l.tap(from).Hear(m)
-		return !m.Kind.In(plane.Page, plane.Bodies, plane.Ask) || l.incoming(from, m)
+		return !m.Kind.In(wire.Page, wire.Bodies, wire.Ask) || l.incoming(from, m)
 	})
 	return l.heard
 }
@@ -50,9 +48,9 @@ func (l *Liar) overlook(frames []peer.Frame) {
 func (l *Liar) tapHeard(from roster.ID, m *wire.Message) bool {
 	s := l.tap(from)
 	goesOn := s.Hear(m)
-	if m.Kind == plane.Ack && l.plan.victims[from] {
+	if m.Kind == wire.Ack && l.plan.victims[from] {
 		if level, due := s.Level(spotless(m.Version)); due {
-			l.post(wire.Message{Kind: plane.Level, Period: m.Period, Body: level.Pack()}, from)
+			l.post(wire.Message{Kind: wire.Level, Period: m.Period, Body: level.Pack()}, from)
 		}
 	}
 	return goesOn
@@ -60,7 +58,7 @@ func (l *Liar) tapHeard(from roster.ID, m *wire.Message) bool {
 
 func (l *Liar) tapSaid(to roster.ID, m wire.Message) bool {
 	s := l.tap(to)
-	if m.Kind == plane.Page && s.Edit == nil && l.deceives(to) && l.editsRows() {
+	if m.Kind == wire.Page && s.Edit == nil && l.deceives(to) && l.editsRows() {
 		s.Edit = func(r *plane.Row) bool { return l.sayRow(to, r) }
 	}
 	return s.Say(m)

@@ -5,8 +5,6 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
-
-	"tallyfold.org/tallyfold/internal/lab/cluster/clustertest"
 )
 
 func TestHardshipsCatchPlantedBugs(t *testing.T) {
@@ -21,7 +19,7 @@ func TestHardshipsCatchPlantedBugs(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			test := exec.CommandContext(t.Context(), "go", "test", "-tags", clustertest.Tag, "-vet=off", "-timeout=0", "-overlay", overlay, "-run", b.Test, root+"/internal/lab/"+cmp.Or(b.In, "sim"))
+			test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=0", "-overlay", overlay, "-run", b.Test, root+"/internal/lab/"+cmp.Or(b.In, "sim"))
 			if output, err := test.CombinedOutput(); err == nil || !strings.Contains(string(output), b.Says) {
 				t.Errorf("%s did not fail saying %q:\n%.2000s", b.Test, b.Says, output)
 			}

@@ -50,7 +50,7 @@ func readBugs(t *testing.T, name string) []bug {
 
 // hardships returns those that either counting plane can have, and those of the one that is built.
 func hardships(t *testing.T) []bug {
-	return slices.Concat(readBugs(t, "hardships.toml"), readBugs(t, planeBugs))
+	return slices.Concat(readBugs(t, "hardships.toml"), readBugs(t, "streams.toml"))
 }
 
 func TestEveryKeyHasABug(t *testing.T) {
@@ -170,7 +170,7 @@ func (b bug) build(ctx context.Context, dir, sound string) error {
 	if err = errors.Join(err, os.Symlink(filepath.Join(sound, "tallylab"), filepath.Join(dir, "tallylab"))); err != nil {
 		return err
 	}
-	build := exec.CommandContext(ctx, "go", "build", "-tags", clustertest.Tag, "-buildvcs=false", "-ldflags=-s -w", "-overlay", overlayPath, "-o", dir, root+"/cmd/tallyfold")
+	build := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-ldflags=-s -w", "-overlay", overlayPath, "-o", dir, root+"/cmd/tallyfold")
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("%w\n%s", err, output)
 	}
@@ -184,7 +184,6 @@ func (e edit) find() (path, source string, err error) {
 		return "", "", err
 	}
 	builder, found := build.Default, 0
-	builder.BuildTags = []string{clustertest.Tag}
 	for _, file := range files {
 		text, err := os.ReadFile(file)
 		if err != nil {

@@ -75,9 +75,8 @@ var (
 	Arriving If = func(_, to roster.ID, m wire.Message) bool { return m.Routed && m.To == to }
 )
 
-// These narrow the purposes from Announcements to Rolls, by what is being compared.
+// These narrow the purposes from Announcements to Vouchers, by what is being compared.
 var (
-	OfReports = about(gossip.Batches)
 	OfProofs  = about(gossip.Proofs)
 	OfTheList = about(gossip.Updates)
 )

@@ -43,7 +43,6 @@ const (
 	Fetches       // ask for it
 	Comparisons   // ask a neighbour what their sender has missed
 	Vouchers      // say that this was all, and whether their sender has caught up itself
-	Rolls         // ask for a neighbour's word at once, or give it
 
 	Questions  // ask for a tally
 	Answers    // give one
@@ -78,7 +77,6 @@ var purposes = map[wire.Kind]Purpose{
 	wire.Fetch:       Fetches,
 	wire.Summary:     Comparisons,
 	wire.Inventory:   Vouchers,
-	wire.Roll:        Rolls,
 	wire.Question:    Questions,
 	wire.Answer:      Answers,
 	wire.Heartbeat:   Heartbeats,
@@ -91,7 +89,7 @@ func PurposeOf(m wire.Message) Purpose {
 	if !found {
 		p, found = purposeInPlane(m)
 	}
-	if !found && m.Kind > 0 && m.Kind < wire.Kinds {
+	if !found && m.Kind.Known() {
 		panic(fmt.Sprintf("scene: messages of kind %q have no purpose: give them one in purpose.go", m.Kind))
 	}
 	return p

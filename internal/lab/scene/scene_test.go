@@ -13,7 +13,7 @@ import (
 func TestEveryKindHasAPurpose(t *testing.T) {
 	for kind := wire.Kind(1); kind < wire.Kinds; kind++ {
 		_, shared := purposes[kind]
-		if _, found := purposeInPlane(wire.Message{Kind: kind}); found == shared {
+		if _, found := purposeInPlane(wire.Message{Kind: kind}); kind.Known() && found == shared {
 			t.Errorf("%q has none, or two", kind)
 		}
 	}
@@ -33,8 +33,8 @@ func TestARuleTakesWhatAllItsMatchersPick(t *testing.T) {
 	traffic := NewTraffic(nil, nil)
 	lost, rest := traffic.Drop(Reports, To(1)), traffic.Watch()
 	traffic.Drop(Votes)
-	retry := wire.Message{Kind: wire.Retries, Body: []byte("four")}
-	if traffic.Passes(0, 1, retry) || !traffic.Passes(0, 2, retry) || !traffic.Passes(0, 1, wire.Message{Kind: wire.Batch}) {
+	retry := wire.Message{Kind: wire.Ask, Body: []byte("four")}
+	if traffic.Passes(0, 1, retry) || !traffic.Passes(0, 2, retry) || !traffic.Passes(0, 1, wire.Message{Kind: wire.Level}) {
 		t.Error("the wrong messages were lost")
 	}
 	if lost.Lift(); !traffic.Passes(0, 1, retry) || lost.Count != 1 || rest.Count != 3 || rest.Bytes != 8 {

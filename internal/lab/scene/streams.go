@@ -1,5 +1,3 @@
-//go:build streams
-
 package scene
 
 import (
@@ -9,17 +7,16 @@ import (
 
 // A link's pages and Levels are numbered together. So to lose one holds up all that follow, until the follower is served it again.
 var planePurposes = map[wire.Kind]Purpose{
-	plane.Ask:    FirstTries | Retries,
-	plane.Bodies: Batches,
-	plane.Hello:  Cursors,
-	plane.Ack:    Cursors,
-	plane.Want:   Wants,
-	plane.Level:  Levels,
-	wire.Window:  0, // It is never sent.
+	wire.Ask:    FirstTries | Retries,
+	wire.Bodies: Batches,
+	wire.Hello:  Cursors,
+	wire.Ack:    Cursors,
+	wire.Want:   Wants,
+	wire.Level:  Levels,
 }
 
 func purposeInPlane(m wire.Message) (Purpose, bool) {
-	if m.Kind == plane.Page {
+	if m.Kind == wire.Page {
 		return purposeOfPage(m.Body), true
 	}
 	p, found := planePurposes[m.Kind]

@@ -60,7 +60,7 @@ func TestANetworkWithAWindowComesToRestAfterABurst(t *testing.T) {
 		t.Skip("it takes a minute")
 	}
 	t.Parallel()
-	const nodes, perSecond, seconds, calm = 12, refusedBurst, 10, 140
+	const nodes, perSecond, seconds, calm = 12, 20_000, 10, 140
 	hs := newHardship(t, "steady", workload.Options{Nodes: nodes, Epochs: 18, Rate: 1, Window: time.Hour})
 	hs.header.PerMachine, hs.header.Limits, hs.header.Overload = nodes, trace.Limits{Cores: 1}, &trace.Overload{From: 10, To: calm}
 	random := rand.New(rand.NewPCG(1, 1))

@@ -1,5 +1,3 @@
-//go:build streams
-
 package sim
 
 // This file has the stand-ins as holders and keepers in the counting plane of streams: their asks, receipts and testimonies.
@@ -71,7 +69,7 @@ func (s *slice) report(r evidence.Report) {
 	b, layout := s.standIns.bind(r), s.rules.Layout
 	s.standIns.awaiting[r.Digest()] = b
 	s.standIns.spreadRow(b, plane.ToKeepers, s.committeeOf(r.Holder))
-	m := wire.Message{Kind: plane.Ask, Period: s.rules.Period(s.rules.EpochOf(r)), Body: plane.AskBody{Reports: []evidence.Report{r}}.Pack()}
+	m := wire.Message{Kind: wire.Ask, Period: s.rules.Period(s.rules.EpochOf(r)), Body: plane.AskBody{Reports: []evidence.Report{r}}.Pack()}
 	var try func(tries, first, paths int)
 	try = func(tries, first, paths int) {
 		if s.standIns.awaiting[r.Digest()] == nil {
@@ -98,14 +96,14 @@ func (r *standIns) isBuried(m wire.Message) bool {
 	switch m.Kind {
 	case wire.Receipt, wire.Question, wire.Answer:
 		return false
-	case plane.Ask:
+	case wire.Ask:
 		return beginsBuried(m.Body[min(1, len(m.Body)):])
 	}
 	return beginsBuried(m.Body)
 }
 
 func (r *standIns) hasNoForgery(m wire.Message) bool {
-	if m.Kind != plane.Ask {
+	if m.Kind != wire.Ask {
 		return true
 	}
 	ask, err := plane.ReadAsk(m.Body)
@@ -115,8 +113,6 @@ func (r *standIns) hasNoForgery(m wire.Message) bool {
 // carriedAs returns the kind whose queue a carrier has a message wait in.
 func carriedAs(kind wire.Kind) wire.Kind {
 	switch kind {
-	case plane.Ask:
-		return wire.Reports
 	case wire.Receipt, wire.Offer, wire.Request:
 		return params.Carried
 	}
@@ -125,7 +121,7 @@ func carriedAs(kind wire.Kind) wire.Kind {
 
 func (r *standIns) arriveToCount(m wire.Message) {
 	switch m.Kind {
-	case plane.Ask:
+	case wire.Ask:
 		ask, _ := plane.ReadAsk(m.Body)
 		for _, report := range ask.Reports {
 			r.seal(m, report)

@@ -162,7 +162,6 @@ func (r *standIns) carry(m wire.Message, at roster.ID) {
 	var room [12]roster.ID
 	hops := route.Way(room[:0], r.rules.Layout, m)
 	buried, delay := r.isBuried(m), time.Duration(0)
-	m.Lazy = m.Kind.Lazy()
 	for i := slices.Index(hops, at); i >= 0; i++ {
 		n := r.nodes[hops[i]]
 		wait, kept := r.queue(n.id, m)

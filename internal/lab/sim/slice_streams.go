@@ -1,5 +1,3 @@
-//go:build streams
-
 package sim
 
 // This file has the stand-ins' streams. They serve and follow the peers that run. Among themselves they only pass rows along paths.
@@ -66,8 +64,8 @@ func (r *standIns) beginStreams(e *standInEnd) {
 
 func (r *standIns) greet(e *standInEnd) {
 	e.ack = plane.AckBody{Nonce: e.ack.Nonce + 1, Credit: [plane.Lanes]uint64{plane.Credit, plane.Credit, plane.Credit}}
-	r.stream(e, plane.Hello, 0, plane.HelloBody{Nonce: e.ack.Nonce}.Pack())
-	r.stream(e, plane.Ack, 0, e.ack.Pack())
+	r.stream(e, wire.Hello, 0, plane.HelloBody{Nonce: e.ack.Nonce}.Pack())
+	r.stream(e, wire.Ack, 0, e.ack.Pack())
 }
 
 func (r *standIns) stream(e *standInEnd, kind wire.Kind, epoch uint64, body []byte) {
@@ -82,7 +80,7 @@ func (r *standIns) tendStreams(e *standInEnd) {
 	}
 	if inSlot {
 		e.slotAt = r.now + params.Heartbeat - 2*params.Tick
-		r.stream(e, plane.Ack, 0, e.ack.Pack())
+		r.stream(e, wire.Ack, 0, e.ack.Pack())
 	}
 	if e.served == nil {
 		return
@@ -91,7 +89,7 @@ func (r *standIns) tendStreams(e *standInEnd) {
 	r.serve(e, plane.SlowLane)
 	if level && called {
 		e.number, e.answered = e.number+1, e.heard.Call
-		r.stream(e, plane.Level, 0, plane.LevelBody{Nonce: e.heard.Nonce, Number: e.number, Call: e.answered, Statement: r.statement()}.Pack())
+		r.stream(e, wire.Level, 0, plane.LevelBody{Nonce: e.heard.Nonce, Number: e.number, Call: e.answered, Statement: r.statement()}.Pack())
 	}
 }
 
@@ -113,7 +111,7 @@ func (r *standIns) serve(e *standInEnd, lane plane.Lane) bool {
 			e.number++
 			page := plane.PageBody{Nonce: e.heard.Nonce, Number: e.number, Lane: lane, To: at[lane], Rows: rows}
 			e.sent[lane] += uint64(page.Size())
-			r.stream(e, plane.Page, s.epoch, page.Pack())
+			r.stream(e, wire.Page, s.epoch, page.Pack())
 		}
 	}
 	return true
@@ -130,22 +128,22 @@ func (r *standIns) owedTo(server, follower roster.ID) *arrears {
 // takeFromStream ignores what is malformed. Stand-ins serve every report whole, so nobody need want one.
 func (r *standIns) takeFromStream(e *standInEnd, m wire.Message) {
 	switch m.Kind {
-	case plane.Hello:
+	case wire.Hello:
 		hello, _ := plane.ReadHello(m.Body)
 		e.heard, e.number, e.answered = plane.AckBody{Nonce: hello.Nonce}, 0, 0
 		e.sent, e.served = [plane.Lanes]uint64{}, map[uint64]plane.Cursors{}
 		for _, s := range hello.Shelves {
 			e.served[s.Epoch] = s.Cursors
 		}
-	case plane.Ack:
+	case wire.Ack:
 		if ack, err := plane.ReadAck(m.Body); err == nil && ack.Nonce == e.heard.Nonce {
 			e.heard = ack
 		}
-	case plane.Level:
+	case wire.Level:
 		if level, err := plane.ReadLevel(m.Body); err == nil && level.Nonce == e.ack.Nonce && level.Number == 0 {
 			r.greet(e)
 		}
-	case plane.Page:
+	case wire.Page:
 		if page, err := plane.ReadPage(slices.Clone(m.Body)); err == nil && page.Nonce == e.ack.Nonce {
 			r.takePage(e, m.Epoch, page)
 		}
@@ -168,7 +166,7 @@ func (r *standIns) takePage(e *standInEnd, epoch uint64, page plane.PageBody) {
 		}
 	}
 	if len(wanted.Names) > 0 {
-		r.stream(e, plane.Want, epoch, wanted.Pack())
+		r.stream(e, wire.Want, epoch, wanted.Pack())
 	}
 }
 

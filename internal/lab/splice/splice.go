@@ -1,5 +1,3 @@
-//go:build streams
-
 // Package splice lets a liar tamper with the stream that its honest core serves on one link.
 //
 // A follower takes a page only if it has the session's nonce and the next number, and is within its lane's credit.
@@ -105,15 +103,15 @@ func (s *Splice) Level(statement plane.Statement) (_ plane.LevelBody, due bool) 
 func (s *Splice) Hear(m *wire.Message) bool {
 	switch {
 	case m.Routed:
-	case m.Kind == plane.Hello:
+	case m.Kind == wire.Hello:
 		if hello, err := plane.ReadHello(m.Body); err == nil {
 			s.nonce, s.number, s.own = hello.Nonce, 0, nil
 			s.called, s.answered = 0, 0
 			s.sent, s.credit, s.withheld = [plane.Lanes]uint64{}, [plane.Lanes]uint64{}, [plane.Lanes]uint64{}
 		}
-	case m.Kind == plane.Ack:
+	case m.Kind == wire.Ack:
 		s.hearAck(m)
-	case m.Kind == plane.Want && s.tampered:
+	case m.Kind == wire.Want && s.tampered:
 		return s.hearWant(m)
 	}
 	return true
@@ -147,7 +145,7 @@ func (s *Splice) hearWant(m *wire.Message) bool {
 		return forged
 	})
 	if len(reply.Rows) > 0 {
-		s.replies = append(s.replies, wire.Message{Kind: plane.Bodies, Period: m.Period, Body: reply.Pack()})
+		s.replies = append(s.replies, wire.Message{Kind: wire.Bodies, Period: m.Period, Body: reply.Pack()})
 	}
 	m.Body = want.Pack()
 	return len(want.Names) > 0
@@ -155,7 +153,7 @@ func (s *Splice) hearWant(m *wire.Message) bool {
 
 // Say takes a message from the core, and says whether it goes on as it is. If not, Flush sees to it.
 func (s *Splice) Say(m wire.Message) bool {
-	if m.Routed || m.Kind != plane.Page && m.Kind != plane.Level {
+	if m.Routed || m.Kind != wire.Page && m.Kind != wire.Level {
 		return true
 	}
 	if s.tampered = s.tampered || s.Edit != nil; !s.tampered {
@@ -182,7 +180,7 @@ func (s *Splice) Flush() []wire.Message {
 			if next.poured {
 				s.Serve(next.rows...)
 			}
-			out = append(out, wire.Message{Kind: plane.Page, Period: next.Period, Body: s.pack(plane.PageBody{Lane: lane, Rows: next.rows})})
+			out = append(out, wire.Message{Kind: wire.Page, Period: next.Period, Body: s.pack(plane.PageBody{Lane: lane, Rows: next.rows})})
 		}
 	}
 	return out
@@ -190,7 +188,7 @@ func (s *Splice) Flush() []wire.Message {
 
 // renumber makes a page or a Level of the core's the next in the session. It returns false if that must wait for credit.
 func (s *Splice) renumber(m *wire.Message) bool {
-	if m.Kind == plane.Level {
+	if m.Kind == wire.Level {
 		if level, err := plane.ReadLevel(m.Body); err == nil && level.Nonce == s.nonce && level.Number > 0 {
 			if level.Call > 0 {
 				s.number++

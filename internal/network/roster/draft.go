@@ -96,7 +96,7 @@ func (d *Draft) Roster() (*Roster, error) {
 		h.Sizes.Window = d.Window
 	}
 	if d.previous != nil {
-		h.Former, h.Outgrown = d.previous.formerAfter(h.Sizes, d.key), d.previous.outgrownAfter(h.Sizes, d.Len())
+		h.Former, h.Outgrown = d.previous.formerAfter(h.Sizes, d.key), d.previous.outgrownAfter(h.Sizes)
 	}
 	return New(h, d.members)
 }

@@ -13,7 +13,7 @@ import (
 // maxOutgrown bounds how many a version names. The oldest go first.
 const maxOutgrown = 8
 
-// An Outgrown window is one that a longer has replaced: by a vote, or because more fits fewer members.
+// An Outgrown window is one that a longer has replaced. Nodes take the authorities' word for those.
 type Outgrown struct {
 	Seconds uint32
 	// Until is as in a FormerKey.
@@ -30,15 +30,15 @@ func (r *Roster) FirstDate(epoch time.Duration) uint64 {
 	return max(1, first)
 }
 
-// outgrownAfter returns those of the version after r, which has these sizes for n peers.
-func (r *Roster) outgrownAfter(sizes Sizes, n int) (outgrown []Outgrown) {
+// outgrownAfter returns those of the version after r, which has these sizes.
+func (r *Roster) outgrownAfter(sizes Sizes) (outgrown []Outgrown) {
 	if sizes.Window.Seconds == 0 {
 		return nil
 	}
 	for _, o := range r.Outgrown {
 		outgrown = append(outgrown, Outgrown{o.Seconds, cmp.Or(o.Until, r.FromEpoch)})
 	}
-	if was := r.Sizes.windowAmong(r.Len()); sizes.windowAmong(n) > was {
+	if was := r.Sizes.Window.Chosen(); sizes.Window.Chosen() > was {
 		last := Outgrown{Seconds: uint32(was / time.Second)}
 		saysLess := func(earlier Outgrown) bool { return earlier.Seconds >= last.Seconds }
 		outgrown = append(slices.DeleteFunc(outgrown, saysLess), last)

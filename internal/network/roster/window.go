@@ -12,9 +12,6 @@ const (
 	MaxWindow = 7 * day
 	// DefaultDailyMail is 2,000 messages, of three fingerprints each.
 	DefaultDailyMail = 6000
-	// WindowBytes is the most memory that a member gives to the window's reports, and ReportBytes the most that one takes.
-	WindowBytes = 768 << 20
-	ReportBytes = 320
 
 	day = 24 * time.Hour
 )
@@ -41,7 +38,7 @@ func (r *Roster) WindowEpochs(epoch time.Duration) uint64 {
 	if r.Sizes.Window.Seconds == 0 {
 		return 1
 	}
-	return epochsIn(r.Sizes.windowAmong(r.Len()), epoch)
+	return epochsIn(r.Sizes.Window.Chosen(), epoch)
 }
 
 func epochsIn(window, epoch time.Duration) uint64 { return uint64(max(1, (window+epoch-1)/epoch)) }

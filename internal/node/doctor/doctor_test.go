@@ -21,6 +21,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -257,7 +258,7 @@ func TestAHealthyNodeHasNoFindings(t *testing.T) {
 
 func TestMeasuringTheDiskLeavesNothingOnIt(t *testing.T) {
 	dir := t.TempDir()
-	free, err := freeBytes(dir)
+	free, err := disk.FreeBytes(dir)
 	if _, failed := timeSync(dir); err != nil || failed != nil || free == 0 {
 		t.Errorf("%d bytes free, %v, %v", free, err, failed)
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/home"
 	"tallyfold.org/tallyfold/internal/node/wal"
 )
@@ -32,7 +33,7 @@ type machine struct {
 	timeSync  func(dir string) (time.Duration, error)
 }
 
-func thisMachine() machine { return machine{time.Now, clockKept, freeBytes, timeSync} }
+func thisMachine() machine { return machine{time.Now, clockKept, disk.FreeBytes, timeSync} }
 
 func (p *patient) checkClock() Finding {
 	const fix = "keep it within 2 s of the truth: install chrony, or run timedatectl set-ntp true"
@@ -119,12 +120,6 @@ func unreadable(dir string) (path string) {
 		return nil
 	})
 	return path
-}
-
-func freeBytes(dir string) (uint64, error) {
-	var s syscall.Statfs_t
-	err := syscall.Statfs(dir, &s)
-	return s.Bavail * uint64(s.Bsize), err
 }
 
 func timeSync(dir string) (time.Duration, error) {

@@ -160,16 +160,15 @@ func (f Facts) absence() *client.Trouble {
 	return nil
 }
 
-// shortWindow warns when copies count together for less time than the authorities chose, or soon may.
+// shortWindow warns when the window takes more room than the members have.
 func (f Facts) shortWindow() *client.Trouble {
 	const fix = "the authorities should vote for a shorter one: tallyfold authority vote window TIME"
 	if err := f.InForce.Sizes.CheckWindow(f.InForce.Len()); err != nil {
-		return finding("roster", fix, "the network has outgrown its counting window, and has the longest that fits: %v", err)
+		return finding("roster", fix, "the network has outgrown its counting window: %v", err)
 	}
-	for _, q := range f.Status.Queues {
-		if q.Name == "to_keep" && q.Bytes >= roster.WindowBytes/2 {
-			return finding("roster", fix, "the counting window holds %d MiB, twice the planned mail or more, so the busiest relays' copies may count for only an epoch", q.Bytes>>20)
-		}
+	if f.Status.BudgetUsed >= 0.5 {
+		return finding("disk", "free some of its disk and restart the node; or "+fix,
+			"reports take %.0f%% of their disk budget, so floods are slowed, and at 88%% this node refuses mail", 100*f.Status.BudgetUsed)
 	}
 	return nil
 }

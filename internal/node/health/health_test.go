@@ -20,18 +20,20 @@ func TestFindings(t *testing.T) {
 	stale := func(f *Facts, heard int) { f.Status.Stale, f.Status.Heard, f.UpdateAge = true, heard, time.Minute }
 
 	for want, change := range map[string]func(*Facts){
-		"":                            func(f *Facts) { f.Status.Heard = 25 },
-		"they can now stop":           func(f *Facts) { f.Status.Heard = 24 },
-		"40 reports are held back":    func(f *Facts) { f.Status.HeldBack, f.Status.Pace = 40, 7.5 },
-		"when half of the peers are":  func(f *Facts) { f.Status.Heard = 19 },
-		"nothing new can be listed":   func(f *Facts) { f.Status.Heard, f.Status.Threshold = 19, 21 },
-		"speaks only up to 2":         func(f *Facts) { f.Latest = switching },
-		"29 of 29 neighbours do not":  func(f *Facts) { f.Latest, f.Status.Protocol = switching, 3 },
-		"drops this peer":             func(f *Facts) { f.Latest = dropping },
-		"needs every authority":       func(f *Facts) { f.Latest = fragile },
-		"the Pyzor port refuses":      func(f *Facts) { f.Latest, f.Pyzor = stampsOnly, true },
-		"twice the planned mail":      func(f *Facts) { f.Status.Queues = []client.Queue{{Name: "to_keep", Bytes: 400 << 20}} },
-		"outgrown its counting":       func(f *Facts) { f.InForce = n.Next(20, func(d *roster.Draft) { d.Window.Seconds = 600_000 }).Roster },
+		"":                           func(f *Facts) { f.Status.Heard = 25 },
+		"they can now stop":          func(f *Facts) { f.Status.Heard = 24 },
+		"40 reports are held back":   func(f *Facts) { f.Status.HeldBack, f.Status.Pace = 40, 7.5 },
+		"when half of the peers are": func(f *Facts) { f.Status.Heard = 19 },
+		"nothing new can be listed":  func(f *Facts) { f.Status.Heard, f.Status.Threshold = 19, 21 },
+		"speaks only up to 2":        func(f *Facts) { f.Latest = switching },
+		"29 of 29 neighbours do not": func(f *Facts) { f.Latest, f.Status.Protocol = switching, 3 },
+		"drops this peer":            func(f *Facts) { f.Latest = dropping },
+		"needs every authority":      func(f *Facts) { f.Latest = fragile },
+		"the Pyzor port refuses":     func(f *Facts) { f.Latest, f.Pyzor = stampsOnly, true },
+		"60% of their disk budget":   func(f *Facts) { f.Status.BudgetUsed = 0.6 },
+		"outgrown its counting": func(f *Facts) {
+			f.InForce = n.Next(20, func(d *roster.Draft) { d.Window = roster.Window{Seconds: 600_000, DailyMail: 300_000} }).Roster
+		},
 		"8 days old":                  func(f *Facts) { f.Now = f.Now.Add(8 * 24 * time.Hour) },
 		"the disk has failed":         func(f *Facts) { stale(f, 29); f.Status.DiskError = "full" },
 		"run an older tallyfold":      func(f *Facts) { stale(f, 0); f.OldestProtocol, f.Status.Protocol = 3, 3 },

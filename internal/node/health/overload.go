@@ -12,7 +12,7 @@ func (f Facts) overload() *client.Trouble {
 		return nil
 	}
 	fix := "a burst passes by itself; if this lasts, most of the network's nodes need more CPU or bandwidth"
-	why := fmt.Sprintf("the network takes only %g a second from each peer", s.Pace)
+	why := fmt.Sprintf("the network is slow to carry them, and this node takes %g a second", s.Pace)
 	if 2*s.Heard < len(s.Neighbours) {
 		fix, why = "mend its links; the reports are then sent by themselves", "this node hears too few of its neighbours"
 	}

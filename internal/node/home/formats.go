@@ -21,7 +21,7 @@ const formatsFile = "formats.json"
 func Formats() map[string]int {
 	return map[string]int{
 		"keys": 1, "settings": 1, "contacts": 1,
-		"log": 4, "allow list": 1, "senders": 1, "past listings": 1, // a node's
+		"log": 4, "shelves": 1, "allow list": 1, "senders": 1, "past listings": 1, // a node's
 		"votes": 1, "motions": 1, "pledges": 1, "records": 1, "attendance": 1, // an authority's
 	}
 }

@@ -1,6 +1,6 @@
 package importer
 
-// This file reads the records of those releases. It shares no code with their counting plane, which will go.
+// This file reads the records of those releases. Nothing else is left of their counting plane.
 
 import (
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -20,6 +20,9 @@ const (
 	caughtUp    wire.Kind = 17
 	window      wire.Kind = 30
 )
+
+// These two kinds stand in files of epochs that had not yet come.
+const ArrearsRecord, WindowRecord = arrears, window
 
 // The first byte of a window's record.
 const (

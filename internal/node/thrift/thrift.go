@@ -22,8 +22,6 @@ const (
 	leastGarbageBytes = 12 << 20
 	// A flooded node makes that in under a second. So it may have what gathers in collectEvery, while its heap stays within roomyBytes.
 	collectEvery = 4 * time.Second
-	// windowGarbageBytes may gather beside a counting window, or a node would slow down as a burst fills that.
-	windowGarbageBytes = 192 << 20
 	// hugeBytes is about the heap of a node among 1,000.
 	hugeBytes = 24 << 20
 
@@ -34,15 +32,10 @@ const (
 	lookEvery = time.Second
 )
 
-var (
-	roomyBytes atomic.Uint64
-	// keepsWindow says that the heap can be millions of small records. Each costs a collection far more than its one pointer shows.
-	keepsWindow atomic.Bool
-)
+var roomyBytes atomic.Uint64
 
 // FitNetwork sets roomyBytes. A node among very many needs all of its memory for its roster and its list.
-func FitNetwork(peers int, window bool) {
-	keepsWindow.Store(window)
+func FitNetwork(peers int) {
 	if roomyBytes.Store(0); peers <= 10_000 {
 		roomyBytes.Store(80 << 20)
 	}
@@ -85,9 +78,6 @@ func nextCollection(last collection) collection {
 	c := collection{at: time.Now(), allocatedBytes: heap[2].Value.Uint64()}
 	gathering := float64(c.allocatedBytes-last.allocatedBytes) * collectEvery.Seconds() / max(c.at.Sub(last.at), time.Millisecond).Seconds()
 	c.percent = garbagePercent(heap[0].Value.Uint64(), heap[1].Value.Uint64(), uint64(gathering), roomyBytes.Load())
-	if keepsWindow.Load() {
-		c.percent = max(c.percent, windowPercent(heap[0].Value.Uint64()))
-	}
 	return c
 }
 
@@ -96,11 +86,6 @@ func garbagePercent(liveBytes, scannedBytes, gatheringBytes, roomyBytes uint64) 
 	const least, most, step = 10, 300, 10
 	garbage := max(leastGarbageBytes, min(liveBytes, scannedBytes)/2, min(gatheringBytes, 2*scannedBytes, roomyBytes-min(liveBytes, roomyBytes)))
 	return int(min(max(least, 100*garbage/max(1, liveBytes)/step*step), most))
-}
-
-// windowPercent is Go's default, for up to windowGarbageBytes.
-func windowPercent(liveBytes uint64) int {
-	return int(100 * min(liveBytes, windowGarbageBytes) / max(1, liveBytes))
 }
 
 func fitThreads() {

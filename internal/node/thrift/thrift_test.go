@@ -1,7 +1,6 @@
 package thrift
 
 import (
-	"runtime"
 	"testing"
 	"time"
 )
@@ -40,23 +39,4 @@ func TestABusyNodeGetsItsCoresAtOnceAndKeepsThemThroughALull(t *testing.T) {
 			t.Errorf("after step %d, many threads: %v", i, got.many)
 		}
 	}
-}
-
-// A window's records have one pointer each, and so seem cheap to collect.
-func TestAFullWindowIsNotCollectedOverAndOver(t *testing.T) {
-	type record struct {
-		item *byte
-		_    [120]byte
-	}
-	records := make([]*record, 600_000)
-	for i := range records {
-		records[i] = &record{item: new(byte)}
-	}
-	FitNetwork(12, true)
-	defer FitNetwork(0, false)
-	runtime.GC()
-	if got := nextCollection(collection{}).percent; got < 100 {
-		t.Errorf("garbage may come to %d%% of the heap", got)
-	}
-	runtime.KeepAlive(records)
 }

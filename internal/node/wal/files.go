@@ -6,7 +6,6 @@ package wal
 // writes it to the files, and then their lengths to the manifest. So a crash leaves them all as at one moment.
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"regexp"
@@ -73,16 +72,11 @@ func (fs *files) touch(f *shelfFile, to stage) {
 	f.stage = to
 }
 
-var errNoShelves = errors.New("wal: this log was opened without shelves")
-
 // OpenFiles returns the length of each file, the disk's secret, and whether Open found anything of them lost.
 // Damage is reported until a Sync has succeeded.
 func (l *Log) OpenFiles() (lengths map[string]int64, secret []byte, damaged bool, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.files == nil {
-		return nil, nil, false, errNoShelves
-	}
 	lengths = make(map[string]int64, len(l.files.byName))
 	for name, f := range l.files.byName {
 		lengths[name] = f.size()

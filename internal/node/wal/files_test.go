@@ -19,7 +19,7 @@ type shelved map[string]string
 
 func openShelved(t testing.TB, fs wal.FS) (l *wal.Log, has shelved, damaged bool) {
 	t.Helper()
-	l, err := wal.OpenShelved(fs, network)
+	l, err := wal.Open(fs, network)
 	must(t, err)
 	_, err = l.Replay(func(uint64, int64, []byte) {})
 	must(t, err)
@@ -301,7 +301,7 @@ func TestShelvesOfTwoDisksAreRefused(t *testing.T) {
 	fs, _ := filled(t)
 	_, err := fs.Open("file-9.0.AAAAAAAAAAAA.shelf")
 	must(t, err)
-	if _, err := wal.OpenShelved(fs, network); err == nil || !strings.Contains(err.Error(), "two logs were mixed") {
+	if _, err := wal.Open(fs, network); err == nil || !strings.Contains(err.Error(), "two logs were mixed") {
 		t.Errorf("it opens with %v", err)
 	}
 }

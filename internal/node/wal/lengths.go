@@ -13,7 +13,7 @@ func (l *Log) Lengths() map[uint64]int64 {
 	for _, s := range l.segments {
 		lengths[s.epoch] = s.synced
 	}
-	if l.files != nil && l.files.synced > 0 {
+	if l.files.synced > 0 {
 		lengths[Shelves] = l.files.synced
 	}
 	return lengths

@@ -30,7 +30,7 @@ func shelvesMarker(name string) string {
 	if match := shelfName.FindStringSubmatch(name); match != nil {
 		return match[3]
 	}
-	if s, _ := parseName(name, manifestFormat); s != nil && s.format == manifestFormat {
+	if s, _ := parseName(name); s != nil && s.format == manifestFormat {
 		return s.marker
 	}
 	return ""

@@ -137,9 +137,7 @@ func readRing(fs FS) (pieces []piece, damaged bool, err error) {
 // restore gives the segments their bytes from the ring. No file grows, so a full disk does not stop a start.
 func (l *Log) restore() ([]piece, error) {
 	pieces, damaged, err := readRing(l.fs)
-	if l.files != nil {
-		l.files.damaged = damaged
-	}
+	l.files.damaged = damaged
 	for _, s := range l.segments {
 		own := lo.Filter(pieces, func(p piece, _ int) bool { return p.marker == s.marker })
 		if s.contradicts(own) {

@@ -51,7 +51,7 @@ func newSegment(network [32]byte, epoch uint64) *segment {
 }
 
 // parseName returns the segment that a file holds, or nil if it is no log's. It refuses a format that cannot be read.
-func parseName(name string, newest int) (*segment, error) {
+func parseName(name string) (*segment, error) {
 	if name != RingName && ringName.MatchString(name) {
 		return nil, errors.New("a newer tallyfold wrote it; install that one again")
 	}
@@ -68,7 +68,7 @@ func parseName(name string, newest int) (*segment, error) {
 	switch {
 	case written < oldestFormat:
 		return nil, errors.New("an older tallyfold wrote it, in a format that this one cannot read; " + cure)
-	case written > newest:
+	case written > manifestFormat:
 		return nil, errors.New("a newer tallyfold wrote it; install that one again, or else " + cure)
 	}
 	return &segment{epoch: epoch, format: max(written, format), marker: match[2]}, nil

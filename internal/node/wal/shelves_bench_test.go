@@ -25,7 +25,7 @@ import (
 const keptReports = 10_000_000
 
 func openShelves(t testing.TB, dir string) (*wal.Log, *shelf.Store) {
-	log := rulestest.Must(wal.OpenShelved(wal.OS(dir), network))
+	log := rulestest.Must(wal.Open(wal.OS(dir), network))
 	disk := store.New(log)
 	must(t, disk.Replay(func(wire.Message, store.Ref) {}))
 	return log, rulestest.Must(shelf.Open(disk))

@@ -1,7 +1,6 @@
 package evidence
 
-// A renewal is a holder's fresh signature around evidence of its own that came too late to list anything.
-// It counts as that evidence does, and for no longer. See docs/protocol-window.md.
+// A renewal is a holder's fresh signature around old evidence of its own. Earlier releases made those, and their logs and receipts still have them.
 
 import (
 	"time"

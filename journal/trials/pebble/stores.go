@@ -29,7 +29,7 @@ type shelves struct {
 }
 
 func openShelves(dir string) keeper {
-	log := must(wal.OpenShelved(wal.OS(dir), [32]byte{}))
+	log := must(wal.Open(wal.OS(dir), [32]byte{}))
 	disk := store.New(log)
 	check(disk.Replay(func(wire.Message, store.Ref) {}))
 	return &shelves{log: log, store: must(shelf.Open(disk))}

@@ -1,5 +1,3 @@
-//go:build streams
-
 package prover
 
 // This file finds who holds an item in each epoch: roughly from the index, or exactly from the reports.

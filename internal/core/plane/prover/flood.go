@@ -1,5 +1,3 @@
-//go:build streams
-
 package prover
 
 // The ration charges an item to a few of its holders, as a jury does. A committee sees only its own items, and in a large

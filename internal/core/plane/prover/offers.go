@@ -1,5 +1,3 @@
-//go:build streams
-
 package prover
 
 // Only a home's first try of a short proof is sent unasked. Anything else is offered: the jurors are sent its holders, which are

@@ -1,5 +1,3 @@
-//go:build streams
-
 package prover
 
 // Reports can be saved far faster than items are listed, so receipts do not slow a relay whose mail is all campaigns.

@@ -1,5 +1,3 @@
-//go:build streams
-
 package prover
 
 // This file chooses which of an item's proofs would add most to the list.

@@ -1,5 +1,3 @@
-//go:build streams
-
 // Package prover turns the reports that a peer keeps into proofs, and sends them down its own paths to the jury.
 //
 // An item that has enough holders, and is not listed, gets a proof at once, with no more reports than a listing takes.

@@ -1,5 +1,3 @@
-//go:build streams
-
 package prover
 
 // Liars can make any number of true items, but only with their own names as holders. So items wait by the price of their

@@ -1,5 +1,3 @@
-//go:build streams
-
 package prover
 
 // A juror sees only the proofs that have reached it, and in an overload most recounts have not. So a prover times what it has yet to see listed.

@@ -201,12 +201,6 @@ func Reports(c *transcript.Command, item evidence.Item, epoch uint64) (reports [
 	return reports
 }
 
-// Verified returns true reports as a filing at Home.
-func Verified(reports []evidence.Report) rules.CheckedFiling {
-	f := rules.Filing{Epoch: Network.EpochOf(reports[0]), Committee: Home, Reports: reports}
-	return Network.VerifyFilings([]rules.Filing{f}, func(uint64, evidence.Report) bool { return false })[0]
-}
-
 // Describe lists the items and the holders of some reports.
 func Describe(reports []evidence.Report) string {
 	var items []int

@@ -33,7 +33,7 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 		return "", fmt.Errorf("finding the module: %w", err)
 	}
 	root := filepath.Dir(strings.TrimSpace(string(module)))
-	dir := filepath.Join(root, "out", "testbin"+Tag)
+	dir := filepath.Join(root, "out", "testbin")
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
 	}
@@ -45,7 +45,7 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
 		return "", err
 	}
-	build := exec.Command("go", "build", "-tags", Tag, "-buildvcs=false", "-o", dir+"/", "./cmd/tallyfold", "./cmd/tallylab")
+	build := exec.Command("go", "build", "-buildvcs=false", "-o", dir+"/", "./cmd/tallyfold", "./cmd/tallylab")
 	build.Dir = root
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building the programs: %w\n%s", err, output)

@@ -1,6 +1,0 @@
-//go:build !streams
-
-package rosterchange
-
-// savesOnce says that a report keeps its first receipt, of whichever roster was in force when that was given.
-const savesOnce = false

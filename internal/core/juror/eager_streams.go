@@ -1,5 +1,0 @@
-//go:build streams
-
-package juror
-
-const eager = true

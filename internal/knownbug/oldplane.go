@@ -1,5 +1,0 @@
-//go:build !streams
-
-package knownbug
-
-const oldPlane = true

@@ -1,5 +1,0 @@
-//go:build !streams
-
-package planted
-
-const planeBugs = "oldplane.toml"
