@@ -312,6 +312,7 @@ One file for each. Those that are not wholly fixed are among the [known issues](
 
 | | Fixed |
 |---|---|
+| | [A member with a failed disk was a witness](bugs/a-member-with-a-failed-disk-was-a-witness.md) |
 | U3 | [Members that saw no sign of late mail forgot its other reports](bugs/members-saw-no-sign-of-late-reports.md) |
 | U3 | [Full machines forgot reports before the rest had come](bugs/full-machines-forgot-reports-before-the-rest-came.md) |
 | L130 c | [Full machines confirmed more than they could count](bugs/full-machines-confirmed-more-than-they-could-count.md) |

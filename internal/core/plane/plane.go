@@ -275,10 +275,12 @@ func (p *Plane) tickSeated() {
 	p.seal()
 	p.closeSeals()
 	newBeat := p.now.Mono >= p.beatAt
+	if newBeat || p.diskIsOut() {
+		p.watchMates()
+	}
 	if newBeat {
 		p.beatAt = p.now.Mono + beat
 		p.setFloodBudget()
-		p.watchMates()
 		p.detour()
 		p.shareDetoured()
 		p.forgetWants()

@@ -31,9 +31,15 @@ func (p *Plane) keepersFail(item evidence.Item) bool {
 	return failing&ToKeepers == ToKeepers
 }
 
+// diskIsOut says that the peer may take no more reports. It then misses as much as if it were away.
+func (p *Plane) diskIsOut() bool {
+	_, failure := p.Disk.Durable()
+	return failure != nil || p.takes(spent) || p.Disk.Syncing(p.now.Mono) > briefAbsence
+}
+
 // watchMates raises Missed while a mate is absent. That may be cut off, and have its reports saved.
 func (p *Plane) watchMates() {
-	e, absent := p.era(), false
+	e, absent := p.era(), p.diskIsOut()
 	for _, l := range p.streams {
 		absent = absent || l.mate && p.now.Mono > max(l.heardAt, p.adoptedAt)+briefAbsence
 		if l.mate && p.heard(l.id) {

@@ -181,9 +181,11 @@ func TestRenewalsWaitForReceipts(t *testing.T) {
 	unsigned := w.Drop(scene.If(func(_, _ roster.ID, m wire.Message) bool { return m.Kind == wire.Signature }))
 	w.pileUp(relay)
 	mail := w.status(relay).PendingReports
-	w.run(12 * w.Genesis.Epoch)
-	if stored := w.status(member).TalliedReports; stored > mail || w.status(relay).PendingReports != mail {
-		t.Errorf("of %d reports, %d are pending, and a member has lately stored %d", mail, w.status(relay).PendingReports, stored)
+	w.run(6 * w.Genesis.Epoch)
+	before := w.status(member).TalliedReports
+	w.run(6 * w.Genesis.Epoch)
+	if stored := w.status(member).TalliedReports; stored > mail || stored-before > mail/4 || w.status(relay).PendingReports != mail {
+		t.Errorf("of %d reports, %d are pending, and a member has stored %d, %d of them lately", mail, w.status(relay).PendingReports, stored, stored-before)
 	}
 	unsigned.Lift()
 	w.await("all to be saved", 10*w.Genesis.Epoch, func() bool { return w.status(relay).PendingReports == 0 })

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"tallyfold.org/tallyfold/internal/core/plane"
 	"testing"
 	"time"
 
@@ -272,8 +273,16 @@ func TestAMemberWithAFailedDiskNeitherSignsNorVouches(t *testing.T) {
 	item, home := w.claimAt(0), w.Layout.Members(0)
 	failed, outside := home[0], w.others(2, home)
 	w.peers[failed].Synced(errors.New("no space left on device"))
+	w.Watch(scene.Signatures, scene.From(failed)).MayBeIdle().Do(func(_, _ roster.ID, _ wire.Message) {
+		t.Error("it signs for a report")
+	})
 	w.save(item, outside[0])
-	w.Watch(matesVouch, scene.From(failed))
+	w.Watch(matesVouch, scene.From(failed)).Do(func(_, _ roster.ID, m wire.Message) {
+		// What it has signed for is on its disk, so it may vouch for that.
+		if level, _ := plane.ReadLevel(m.Body); level.Call != 0 && level.Under(w.Roster).Missed <= w.epoch() {
+			t.Error("it tells a mate that it has missed nothing")
+		}
+	})
 	w.restart(home[1])
 	w.run(time.Second)
 	w.ask(outside[1], item, 1)

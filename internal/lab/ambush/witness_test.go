@@ -1,7 +1,9 @@
 package ambush
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -95,4 +97,19 @@ func TestKeepersThatWereDownDuringAWipeHideNoLoss(t *testing.T) {
 	k.runEpochs(10)
 	k.restart(k.Roster.IDs()...)
 	k.wantWholeOrStale(4, k.kept, []roster.ID{k.holder, other}, 0)
+}
+
+// One member of the home and one of the twin run on with failed disks, and so take no reports. All who have a saved report then lose their disks.
+func TestAMemberWithAFailedDiskIsNoWitness(t *testing.T) {
+	w := newTown(t, 42, 10*time.Second, withAnHour, inSevens)
+	item := w.claimAt(0)
+	home, twin := w.Layout.Members(0), w.Layout.Members(w.Assign(item).Committee(1))
+	w.runEpochs(2)
+	for _, id := range []roster.ID{home[0], twin[0]} {
+		w.peers[id].Synced(errors.New("input/output error"))
+	}
+	w.save(item, home[1])
+	w.runEpochs(2)
+	w.wipe(slices.Concat(home[1:], twin[1:])...)
+	w.wantWholeOrStale(6, item, home[1:2], w.others(1, slices.Concat(home, twin))...)
 }
