@@ -33,6 +33,30 @@ WORK = {
         "http": r"^net/http|encoding/json",
     }.items()
 }
+# The first of these that any of a stack's functions matches is its purpose.
+PURPOSES = {
+    purpose: re.compile(pattern)
+    for purpose, pattern in {
+        "interrupts": r"^asm_sysvec",
+        "collector": r"^runtime\.(gcBgMark|gcDrain|gcAssist|bgsweep|bgscavenge|sweepone)",
+        "syncs": r"driver\)\.sync$|wal\..*\.Sync|^(ext4|xfs)_.*sync|^iomap_dio",
+        "sending": r"link\.\(\*Mesh\)\.Send",
+        "own-mail": r"Peer\)\.(Observe|Screen)",
+        "http": r"^net/http|^encoding/json|node/api\.|huma",
+        "certificates": r"Peer\)\.certify$",
+        "heads": r"core/witness\.|takeHeadBallot",
+        "jury": r"core/juror\.|takeBallot|takeOffer",
+        "proofs": r"plane/prover\.|takeProof",
+        "updates": r"takeUpdate|takeListGossip|fetchUpdates|FindGaps|keepLapsed",
+        "shelves": r"core/shelf\.",
+        "counting": r"core/plane\.|(dispatch|tick)Counting",
+        "heartbeats": r"Peer\)\.(hear|keepPace)$|Links\)\.(Flush|Survey)",
+        "inbox": r"Peer\)\.(Receive|serve)$",
+        "polling": r"link\.\(\*Mesh\)\.Poll",
+        "ticks": r"driver\)\.tick$",
+        "waking": r"^runtime\.(schedule|findRunnable|sysmon|mcall|park_m|mstart)|Ticker|^(do_futex|do_epoll|hrtimer_nanosleep|schedule$)",
+    }.items()
+}
 
 # A Stack has the innermost function first.
 Stack = list[str]
@@ -56,8 +80,14 @@ def work(stack: Stack) -> str:
     return next((kind for kind, pattern in WORK.items() if any(map(pattern.search, stack))), "logic")
 
 
+def purpose(stack: Stack) -> str:
+    """Assembly that keeps no frame pointer loses its callers, so then only the kind of work is known."""
+    return next((name for name, pattern in PURPOSES.items() if any(map(pattern.search, stack))), f"({work(stack)})")
+
+
 # A view names what a stack's time is charged to.
 VIEWS: dict[str, Callable[[Stack], set[str]]] = {
+    "purposes": lambda stack: {purpose(stack)},
     "work": lambda stack: {work(stack)},
     "packages": lambda stack: {ours(stack)[0].partition(".")[0] if ours(stack) else f"({work(stack)})"},
     "functions": lambda stack: set(ours(stack)[:1]),
