@@ -74,17 +74,20 @@ func (f *follower) run(ctx context.Context) {
 	flushes := time.NewTicker(f.epoch())
 	defer flushes.Stop()
 	var saving []chan bool
-	for {
-		if f.poll(); saving != nil && f.heldSince.IsZero() && !f.givesWay() {
+	for due := false; ; {
+		f.poll()
+		switch waits := f.givesWay(); {
+		case !waits && saving != nil && f.heldSince.IsZero():
 			saved := f.flush()
 			flushes.Reset(f.epoch() * 3 / 2) // The log loses an epoch in each, and one flush will do.
 			for _, tried := range saving {
 				tried <- saved
 			}
 			saving = nil
-		} else if f.store.hasFetched() {
+		case !waits && due || f.store.hasFetched():
 			f.flush()
 		}
+		due = false
 		select {
 		case <-chime.Next(pollEvery):
 			f.store.look()
@@ -92,9 +95,7 @@ func (f *follower) run(ctx context.Context) {
 		case tried := <-f.store.saves:
 			saving = append(saving, tried)
 		case <-flushes.C:
-			if !f.givesWay() {
-				f.flush()
-			}
+			due = true
 		case <-ctx.Done():
 			f.poll()
 			f.flush()
