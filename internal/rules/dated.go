@@ -102,7 +102,7 @@ func (v *Version) hold(checks []check) bool {
 		return false
 	}
 	for i, c := range checks {
-		if c.report.Drawn() && !c.report.DrawnBy(v.Network, signatures[i].Key, v.Network.ID[:]) {
+		if c.needsDraw() && !c.report.DrawnBy(v.Network, signatures[i].Key, v.Network.ID[:]) {
 			return false
 		}
 	}

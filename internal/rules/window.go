@@ -66,11 +66,16 @@ func (v *Version) SignerOf(r evidence.Report) (sig.PublicKey, bool) {
 }
 
 // Truths says of each report, whatever its date and committee, whether it is true.
-func (v *Version) Truths(reports []evidence.Report) []bool {
+func (v *Version) Truths(reports []evidence.Report) []bool { return v.truths(reports, false) }
+
+// TruthsButDraws is Truths for the reports of proofs that do not need their draws: see NeedsDraws.
+func (v *Version) TruthsButDraws(reports []evidence.Report) []bool { return v.truths(reports, true) }
+
+func (v *Version) truths(reports []evidence.Report, anyTicket bool) []bool {
 	truths, signatures := make([]bool, len(reports)), make([][]check, len(reports))
 	for i, r := range reports {
 		if c, err := v.signature(r); err == nil && v.Sampled(r) {
-			truths[i], signatures[i] = true, []check{{signature: c, report: r}}
+			truths[i], signatures[i] = true, []check{{signature: c, report: r, anyTicket: anyTicket}}
 		}
 	}
 	for _, i := range v.findFalse(signatures) {

@@ -164,7 +164,7 @@ type selection struct {
 func (j *Juror) choose(s *selection, x *exhibit) {
 	j.withdraw(x)
 	reports := len(x.holders)
-	if x.proof.Reports[0].Drawn() {
+	if j.seat.Rules.NeedsDraws(x.proof.Reports) {
 		reports *= params.DrawnReports
 	}
 	s.chosen, s.keys[x.key], s.room = append(s.chosen, x), true, s.room-reports

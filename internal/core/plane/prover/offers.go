@@ -42,7 +42,7 @@ type letter struct {
 
 // post returns the messages of some letters. It verifies all their proofs together, which saves a third.
 func (p *Prover) post(now role.Moment, letters []letter) (out []wire.Message) {
-	truths := p.truths(reportsOf(lo.FlatMap(letters, func(l letter, _ int) []row { return l.unverified })))
+	truths := p.judge(lo.Map(letters, func(l letter, _ int) []evidence.Report { return reportsOf(l.unverified) })...)
 	for _, l := range letters {
 		if l.weed(l.unverified, truths) {
 			out = append(out, l.messages...)
@@ -182,7 +182,16 @@ func (w *watch) weed(rows []row, truths []bool) bool {
 	return !slices.Contains(truths[:len(rows)], false)
 }
 
-func (p *Prover) verify(w *watch, rows []row) bool { return w.weed(rows, p.truths(reportsOf(rows))) }
+func (p *Prover) verify(w *watch, rows []row) bool { return w.weed(rows, p.judge(reportsOf(rows))) }
+
+// judge gives a verdict on each report of some proofs. It checks draws only if a juror would.
+func (p *Prover) judge(proofs ...[]evidence.Report) []bool {
+	v, reports := p.seat.Rules, slices.Concat(proofs...)
+	if slices.ContainsFunc(reports, evidence.Report.Drawn) && !slices.ContainsFunc(proofs, v.NeedsDraws) {
+		return v.TruthsButDraws(reports)
+	}
+	return p.truths(reports)
+}
 
 // TakeRequest returns the proof that a juror requests, once for each offer, and how many rows it read.
 // One that names holders gets the best proof that those give. That is for this juror alone, which may be lying.
