@@ -49,8 +49,11 @@ func (p *Plane) manyDraw() bool {
 
 func (p *Plane) isLoud(holder roster.ID) bool { return lo.HasKey(p.floods.loud, holder) }
 
-// allowance names what a holder has sent one committee, or all if that is nowhere.
-type allowance struct {
+// usage is what a holder has put on a shelf: in all, and for this peer's committee.
+type usage struct{ all, kept int32 }
+
+// passage names what a holder has sent another committee through this peer. Few holders do that.
+type passage struct {
 	holder    roster.ID
 	committee int32
 }
@@ -80,10 +83,15 @@ func (p *Plane) allowed(t *table, holder roster.ID, at places, marks Marks) int 
 		return -1
 	}
 	all, each := p.allowances(t)
-	left := all - int(t.used[allowance{holder, nowhere}])
-	for choice, committee := range at {
-		if marks.has(toChoice(choice)) {
-			left = min(left, each-int(t.used[allowance{holder, committee}]))
+	used := t.used[holder]
+	left := all - int(used.all)
+	for mark, committee := range at.each {
+		switch {
+		case !marks.has(mark):
+		case committee == p.committee:
+			left = min(left, each-int(used.kept))
+		default:
+			left = min(left, each-int(t.carried[passage{holder, int32(committee)}]))
 		}
 	}
 	return left
@@ -94,30 +102,32 @@ func (p *Plane) use(t *table, holder roster.ID, r row) {
 	if r.marks.has(Slow) && p.allowed(t, holder, r.places, r.marks) > 0 {
 		return
 	}
-	t.used[allowance{holder, nowhere}]++
-	for choice, committee := range r.places {
-		if r.marks.has(toChoice(choice)) {
-			t.used[allowance{holder, committee}]++
+	used := t.used[holder]
+	used.all++
+	for mark, committee := range r.places.each {
+		switch {
+		case !r.marks.has(mark):
+		case committee == p.committee:
+			used.kept++
+		default:
+			t.carried[passage{holder, int32(committee)}]++
 		}
 	}
-	if !r.marks.has(keeper | Slow) {
-		return
-	}
-	kept := int(t.used[allowance{holder, int32(p.committee)}])
-	if r.marks.has(keeper) && kept == p.part()/8 {
+	t.used[holder] = used
+	if r.marks.has(keeper) && int(used.kept) == p.part()/8 {
 		t.busy++
 	}
 	if r.marks.has(Slow) && p.flooded() && p.recent(t.epoch) {
-		p.weigh(t, holder, kept)
+		p.weigh(t, holder, used)
 	}
 }
 
 // weigh takes a holder's allowances away once it is half over them in a flood, and until it has kept within half of them for an epoch.
 // Otherwise those who only flood would have four times the room of all who only relay.
-func (p *Plane) weigh(t *table, holder roster.ID, kept int) {
+func (p *Plane) weigh(t *table, holder roster.ID, used usage) {
 	all, each := p.allowances(t)
 	last, loud := p.floods.loud[holder]
-	if halves := lo.Ternary(loud, 1, 3); 2*kept > halves*each || 2*int(t.used[allowance{holder, nowhere}]) > halves*all {
+	if halves := lo.Ternary(loud, 1, 3); 2*int(used.kept) > halves*each || 2*int(used.all) > halves*all {
 		p.floods.loud[holder] = max(last, t.epoch)
 	}
 }

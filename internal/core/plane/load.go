@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/core/shelf"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -20,7 +21,7 @@ func (p *Plane) open(t *table) bool {
 }
 
 func (p *Plane) beginLoading(t *table) {
-	t.contents = &contents{used: map[allowance]int32{}, receipts: map[Name]heldReceipt{}}
+	t.contents = &contents{used: map[roster.ID]usage{}, carried: map[passage]int32{}, receipts: map[Name]heldReceipt{}}
 	switch {
 	case p.Shelves.End(t.epoch) == 0:
 		p.finishLoading(t)

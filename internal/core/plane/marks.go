@@ -1,8 +1,9 @@
 package plane
 
 import (
+	"math/bits"
+
 	"tallyfold.org/tallyfold/internal/core/shelf"
-	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -42,6 +43,9 @@ const (
 
 func toChoice(choice int) Marks { return ToHome << choice }
 
+// choice is the inverse of toChoice. It is negative for no marks.
+func (m Marks) choice() int { return bits.Len(uint(m/ToHome)) - 1 }
+
 func (m Marks) has(any Marks) bool { return m&any != 0 }
 
 // covers says whether a row with these marks makes one with the others needless.
@@ -54,38 +58,6 @@ func (m Marks) join(other Marks) Marks { return (m|other)&^Slow | m&other&Slow }
 
 // IsOwn says whether an entry of the shelves is the peer's own report.
 func IsOwn(e shelf.Entry) bool { return Marks(e.Marks).has(Own) }
-
-// places has an item's committees under the version in force, by choice.
-type places [Choices]int32
-
-const nowhere = -1
-
-func placesUnder(v *rules.Version, item evidence.Item) (at places) {
-	assigned := v.Assign(item)
-	for choice := range at {
-		at[choice] = nowhere
-		if choice < assigned.Choices() {
-			at[choice] = int32(assigned.Committee(choice))
-		}
-	}
-	return at
-}
-
-// where returns the marks of the choices whose committees meet a condition.
-func (at places) where(meets func(committee int) bool) (m Marks) {
-	for choice, committee := range at {
-		if committee != nowhere && meets(int(committee)) {
-			m |= toChoice(choice)
-		}
-	}
-	return m
-}
-
-func (at places) of(committee int) Marks {
-	return at.where(func(c int) bool { return c == committee })
-}
-
-func (at places) all() Marks { return at.where(func(int) bool { return true }) }
 
 // settle adds the marks that follow from where this peer sits (rule 2).
 func (p *Plane) settle(m Marks, at places) Marks {

@@ -61,7 +61,7 @@ func (p *Plane) newlySaved(t *table, receipt rules.Receipt) (names []Name, hones
 			continue
 		}
 		report, intact := p.read(t.epoch, r.at)
-		choice := slices.Index(r.places[:], int32(receipt.Committee))
+		choice := r.places.of(receipt.Committee).choice()
 		if choice < 0 || !receipt.Saves(choice, digest) || intact && (report.Digest() != digest || report.Holder != receipt.Holder) {
 			return nil, false
 		}

@@ -5,6 +5,7 @@ package plane
 import (
 	"encoding/binary"
 	"hash/maphash"
+	"math/bits"
 
 	"tallyfold.org/tallyfold/internal/core/shelf"
 )
@@ -25,30 +26,42 @@ type rowList struct {
 	// sums has the sum of the rows up to each multiple of sumEvery, and total that of them all.
 	sums  []uint64
 	total uint64
-	// slots is a hash table of each report's last row, which has the marks of all its rows. It has their indexes plus one.
-	slots []int32
+	// slots is a hash table of each report's last row, which has the marks of all its rows.
+	// A slot has that row's index plus one. Its spare bits are from the name's hash, so that few other rows are looked at.
+	slots []uint32
 }
 
 const sumEvery = 16
 
-// slotSeed keeps liars from choosing names that collide. Nothing that a peer does depends on it.
-var slotSeed = maphash.MakeSeed()
+// slotKeys keep liars from choosing names that collide. Nothing that a peer does depends on them.
+var slotKeys = [2]uint64{maphash.Comparable(maphash.MakeSeed(), 0), maphash.Comparable(maphash.MakeSeed(), 0)}
 
-// slot returns the one that has a name, or would have it. There is always a free one.
-func (c *rowList) slot(name Name) *int32 {
-	for i := maphash.Bytes(slotSeed, name[:]); ; i++ {
-		if s := &c.slots[i&uint64(len(c.slots)-1)]; *s == 0 || c.rows[*s-1].name == name {
-			return s
+func (n *Name) hash() uint32 {
+	high, low := bits.Mul64(binary.LittleEndian.Uint64(n[:])^slotKeys[0], uint64(binary.LittleEndian.Uint32(n[8:]))^slotKeys[1])
+	return uint32(high ^ low)
+}
+
+// slot returns the one that has a name, or would have it, and the spare bits of that. There is always a free one.
+func (c *rowList) slot(name *Name) (_ *uint32, spare uint32) {
+	hash, mask := name.hash(), uint32(len(c.slots)-1)
+	spare = hash &^ mask
+	for i := hash; ; i++ {
+		if s := &c.slots[i&mask]; *s == 0 || *s&^mask == spare && c.rows[*s&mask-1].name == *name {
+			return s, spare
 		}
 	}
 }
+
+// indexIn returns that of a slot's row, or -1.
+func (c *rowList) indexIn(slot uint32) int { return int(slot)&(len(c.slots)-1) - 1 }
 
 // indexOf returns that of a report's last row, or -1.
 func (c *rowList) indexOf(name Name) int {
 	if len(c.slots) == 0 {
 		return -1
 	}
-	return int(*c.slot(name)) - 1
+	s, _ := c.slot(&name)
+	return c.indexIn(*s)
 }
 
 func (c *rowList) find(name Name) *row {
@@ -61,7 +74,7 @@ func (c *rowList) find(name Name) *row {
 // latest yields each report's last row, in no order.
 func (c *rowList) latest(yield func(*row) bool) {
 	for _, s := range c.slots {
-		if s > 0 && !yield(&c.rows[s-1]) {
+		if s > 0 && !yield(&c.rows[c.indexIn(s)]) {
 			return
 		}
 	}
@@ -72,14 +85,20 @@ func (c *rowList) push(r row, w way) {
 	if len(c.rows)%sumEvery == 0 {
 		c.sums = append(c.sums, c.total)
 	}
-	if 2*len(c.rows) >= len(c.slots) {
-		c.slots = make([]int32, max(8, 2*len(c.slots)))
+	if 3*len(c.rows) >= 2*len(c.slots) {
+		c.slots = make([]uint32, max(8, 2*len(c.slots)))
 		for i := range c.rows {
-			*c.slot(c.rows[i].name) = int32(i + 1)
+			c.point(i)
 		}
 	}
 	c.rows, c.ways, c.total = append(c.rows, r), append(c.ways, w), r.addTo(c.total)
-	*c.slot(r.name) = int32(len(c.rows))
+	c.point(len(c.rows) - 1)
+}
+
+// point makes a row its report's last.
+func (c *rowList) point(index int) {
+	s, spare := c.slot(&c.rows[index].name)
+	*s = spare | uint32(index+1)
 }
 
 func (r *row) addTo(sum uint64) uint64 {

@@ -9,6 +9,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/shelf"
 	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -35,7 +36,8 @@ type summary struct {
 
 type contents struct {
 	rowList
-	used     map[allowance]int32
+	used     map[roster.ID]usage
+	carried  map[passage]int32
 	busy     int     // holders who have sent an eighth of their part of floodRows
 	own      []int32 // the first rows of own reports that are sent
 	held     int     // own reports, sent or not

@@ -48,11 +48,11 @@ func (p *Plane) wayOf(r row) (w way) {
 	if r.marks.has(keeper) {
 		onward |= r.places.of(p.committee) - 1
 	}
-	for choice, committee := range r.places {
-		if committee == nowhere || !p.seated() {
-			continue
-		}
-		if onward.has(toChoice(choice)) || toChoice(choice).has(ToKeepers) && p.steps[committee] == int(committee) {
+	if !p.seated() {
+		return w
+	}
+	for mark, committee := range r.places.each {
+		if onward.has(mark) || mark.has(ToKeepers) && p.steps[committee] == committee {
 			w |= wayTo(p.steps[committee])
 		}
 	}
