@@ -187,11 +187,17 @@ func (p *Plane) lookAt(l *link, lane Lane, pg *page) bool {
 	if !p.open(t) {
 		return false
 	}
-	missing := p.missing[:0]
+	rows, names := p.reading[:0], p.names[:0]
 	for r := range pg.rows.all {
 		if r.HasBody() {
 			r.Name = NameOf(r.Report)
 		}
+		rows, names = append(rows, r), append(names, r.Name)
+	}
+	p.reading, p.names = rows, names
+	t.warm(names)
+	missing := p.missing[:0]
+	for _, r := range rows {
 		if !p.takeRow(l, lane, t, r) {
 			missing = append(missing, Row{Marks: r.Marks, Name: r.Name})
 		}

@@ -81,7 +81,9 @@ type Plane struct {
 	shares         map[roster.ID]*flow.Bucket // of a tight disk, by holder
 	suspicions     map[roster.ID]*suspicion
 	found          []shelf.Place
-	missing        []Row  // lent to each look at a page or a seal
+	missing        []Row // lent to each look at a page or a seal
+	reading        []Row
+	names          []Name
 	packing        []byte // and to each page that is made
 	oldest         uint64 // the first epoch that is kept
 	statement      Statement

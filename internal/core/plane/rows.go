@@ -13,10 +13,10 @@ import (
 type row struct {
 	name   Name
 	marks  Marks
-	summed Marks // what those were when it was added
+	summed Marks  // what those were when it was added
+	told   uint64 // the seats of the mates that have named it in their present sessions
 	places places
 	at     shelf.Offset // of its entry
-	told   uint64       // the seats of the mates that have named it in their present sessions
 }
 
 type rowList struct {
@@ -29,6 +29,8 @@ type rowList struct {
 	// slots is a hash table of each report's last row, which has the marks of all its rows.
 	// A slot has that row's index plus one. Its spare bits are from the name's hash, so that few other rows are looked at.
 	slots []uint32
+	// warmth only keeps the compiler from leaving out the reads of warm.
+	warmth uint64
 }
 
 const sumEvery = 16
@@ -69,6 +71,23 @@ func (c *rowList) find(name Name) *row {
 		return &c.rows[i]
 	}
 	return nil
+}
+
+// warm reads the slots and rows of up to a page of names, which are about to be looked up. A peer wakes with cold caches,
+// and waits for as long for many reads that do not depend on each other as for one.
+func (c *rowList) warm(names []Name) {
+	if len(c.rows) == 0 {
+		return
+	}
+	var room [PageRows]uint32
+	slots, mask := room[:min(len(names), PageRows)], uint32(len(c.slots)-1)
+	for i := range slots {
+		slots[i] = c.slots[names[i].hash()&mask]
+	}
+	for _, s := range slots {
+		r := &c.rows[max(0, c.indexIn(s))]
+		c.warmth += uint64(r.name[0]) + r.told
+	}
 }
 
 // latest yields each report's last row, in no order.

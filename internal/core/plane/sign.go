@@ -61,6 +61,7 @@ func (p *Plane) gather(l *link, s *awaitedSeal) bool {
 	s.lookAt = p.now.Mono + max(params.Tick, (p.now.Mono-s.came)/3)
 	missing := p.missing[:0]
 	ready := true
+	t.warm(s.Names.Names)
 	for _, name := range s.Names.Names {
 		if len(missing) == PageRows { // The rest can wait until those have come, since they may not exist.
 			break

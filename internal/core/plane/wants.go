@@ -170,6 +170,9 @@ func (p *Plane) serveWants(l *link) {
 			return
 		}
 		s.wants.Pop()
+		if found {
+			p.tables[i].warm(want.Names.Names)
+		}
 		rows := make([]Row, len(want.Names.Names))
 		for k, name := range want.Names.Names {
 			rows[k].Name = name
