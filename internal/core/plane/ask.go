@@ -89,12 +89,12 @@ func (p *Plane) sweepShelves() {
 		if t.contents != nil {
 			swept = t.ready && t.swept >= len(t.own)
 		}
-		if swept || len(p.asking) >= maxAsking || !p.open(t) {
+		if swept || len(p.asking) >= maxAsking || !p.summed(t) && !p.glance(t) || !p.open(t) {
 			continue
 		}
 		served := p.servedRows(t)
 		for ; t.swept < len(t.own) && int(t.own[t.swept]) < served && len(p.asking) < maxAsking; t.swept++ {
-			p.beginAsking(t, &t.rows[t.own[t.swept]])
+			p.beginAsking(t, t.row(int(t.own[t.swept])))
 		}
 	}
 }
@@ -102,7 +102,7 @@ func (p *Plane) sweepShelves() {
 // servedRows returns how many of a shelf's rows may be asked about. On full lines those must have left for most mates that take any.
 // A seal would otherwise have them fetched out of turn, and fail all the same.
 func (p *Plane) servedRows(t *table) int {
-	served := []int{len(t.rows)}
+	served := []int{t.size()}
 	for _, l := range p.streams {
 		if s := l.server; p.now.Pressed && l.mate && s != nil && s.roomFor(false) <= 0 {
 			if at := s.progressIn(t); at != nil {
@@ -111,7 +111,7 @@ func (p *Plane) servedRows(t *table) int {
 			}
 		}
 		if l.mate {
-			served = append(served, len(t.rows))
+			served = append(served, t.size())
 		}
 	}
 	slices.Sort(served)

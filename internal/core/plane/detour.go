@@ -31,13 +31,13 @@ func (p *Plane) detour() {
 		if anew {
 			t.detoured = 0
 		}
-		for ; len(silent) > 0 && p.recent(t.epoch) && t.detoured < len(t.rows) && p.work > 0; t.detoured++ {
+		for ; len(silent) > 0 && p.recent(t.epoch) && t.detoured < t.size() && p.work > 0; t.detoured++ {
 			if t.ways[t.detoured]&blocked == 0 {
 				continue
 			}
 			p.work -= 8 * skipWork
-			if marks := p.detourOf(&t.rows[t.detoured]); marks != 0 {
-				p.mark(t, t.find(t.rows[t.detoured].name), marks)
+			if marks := p.detourOf(t.row(t.detoured)); marks != 0 {
+				p.mark(t, t.find(t.row(t.detoured).name), marks)
 			}
 		}
 	}

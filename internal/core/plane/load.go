@@ -20,6 +20,17 @@ func (p *Plane) open(t *table) bool {
 	return t.ready
 }
 
+// glance is open for a table's summary alone. An old shelf that nothing else asks for leaves memory as soon as it has been read.
+func (p *Plane) glance(t *table) bool {
+	if t.contents == nil {
+		p.beginLoading(t)
+		t.usedAt = unused
+	}
+	return t.ready
+}
+
+const unused = -coldLife
+
 func (p *Plane) beginLoading(t *table) {
 	t.contents = &contents{used: map[roster.ID]usage{}, carried: map[passage]int32{}, receipts: map[Name]heldReceipt{}}
 	switch {
@@ -49,6 +60,7 @@ func (p *Plane) loadTables() {
 		}
 		if p.load(t, func() bool { return p.work > 0 }) {
 			p.loading = p.loading[1:]
+			p.unloadIf(func(t *table) bool { return t.usedAt == unused && t.unsaved == 0 && !p.recent(t.epoch) })
 		}
 	}
 }
@@ -80,14 +92,14 @@ func (p *Plane) finishLoading(t *table) {
 		}
 	}
 	for _, i := range t.own {
-		if _, saved := t.receipts[t.rows[i].name]; !saved {
+		if _, saved := t.receipts[t.row(int(i)).name]; !saved {
 			t.unsaved++
 		}
 	}
 	p.noteOwing(t)
 	p.sum(t)
 	for _, i := range t.unindexed {
-		p.mark(t, t.find(t.rows[i].name), t.rows[i].marks)
+		p.mark(t, t.find(t.row(int(i)).name), t.row(int(i)).marks)
 	}
 	t.unindexed = nil
 }
@@ -100,7 +112,7 @@ func (p *Plane) readEntry(t *table, at shelf.Offset, name Name, e shelf.Entry) {
 		r.marks &= Own | earlier
 	}
 	if r.marks.has(keeper) && !e.Kept {
-		t.unindexed = append(t.unindexed, int32(len(t.rows)))
+		t.unindexed = append(t.unindexed, int32(t.size()))
 	}
 	r.marks &^= indexed
 	if e.Kept {
@@ -113,7 +125,7 @@ func (p *Plane) readEntry(t *table, at shelf.Offset, name Name, e shelf.Entry) {
 	if r.marks.has(Own) && (before == nil || !before.marks.has(Own)) {
 		t.held++
 		if r.marks.has(toAny) {
-			t.own = append(t.own, int32(len(t.rows)))
+			t.own = append(t.own, int32(t.size()))
 		}
 	}
 	t.push(r, p.wayOf(r))
@@ -148,13 +160,13 @@ func (p *Plane) makeRoom() bool {
 	rows, most := 0, p.memoryFor(coldRows)
 	for _, t := range p.loaded {
 		if !p.recent(t.epoch) {
-			rows += len(t.rows)
+			rows += t.size()
 		}
 	}
 	p.unloadIf(func(t *table) bool {
 		leaves := rows > most && !p.recent(t.epoch) && p.now.Mono > t.loadedAt+3*beat
 		if leaves {
-			rows -= len(t.rows)
+			rows -= t.size()
 		}
 		return leaves
 	})

@@ -20,7 +20,8 @@ type row struct {
 }
 
 type rowList struct {
-	rows []row
+	// runs has the rows, runRows at a time. One slice would have to be copied as it grew.
+	runs [][]row
 	// ways has a hint for each row, so that the lanes of 66 links can pass over most rows cheaply.
 	ways []way
 	// sums has the sum of the rows up to each multiple of sumEvery, and total that of them all.
@@ -33,7 +34,11 @@ type rowList struct {
 	warmth uint64
 }
 
-const sumEvery = 16
+const sumEvery, runRows = 16, 1024
+
+func (c *rowList) size() int { return len(c.ways) }
+
+func (c *rowList) row(index int) *row { return &c.runs[uint(index)/runRows][uint(index)%runRows] }
 
 // slotKeys keep liars from choosing names that collide. Nothing that a peer does depends on them.
 var slotKeys = [2]uint64{maphash.Comparable(maphash.MakeSeed(), 0), maphash.Comparable(maphash.MakeSeed(), 0)}
@@ -48,7 +53,7 @@ func (c *rowList) slot(name *Name) (_ *uint32, spare uint32) {
 	hash, mask := name.hash(), uint32(len(c.slots)-1)
 	spare = hash &^ mask
 	for i := hash; ; i++ {
-		if s := &c.slots[i&mask]; *s == 0 || *s&^mask == spare && c.rows[*s&mask-1].name == *name {
+		if s := &c.slots[i&mask]; *s == 0 || *s&^mask == spare && c.row(c.indexIn(*s)).name == *name {
 			return s, spare
 		}
 	}
@@ -68,7 +73,7 @@ func (c *rowList) indexOf(name Name) int {
 
 func (c *rowList) find(name Name) *row {
 	if i := c.indexOf(name); i >= 0 {
-		return &c.rows[i]
+		return c.row(i)
 	}
 	return nil
 }
@@ -76,7 +81,7 @@ func (c *rowList) find(name Name) *row {
 // warm reads the slots and rows of up to a page of names, which are about to be looked up. A peer wakes with cold caches,
 // and waits for as long for many reads that do not depend on each other as for one.
 func (c *rowList) warm(names []Name) {
-	if len(c.rows) == 0 {
+	if c.size() == 0 {
 		return
 	}
 	var room [PageRows]uint32
@@ -85,7 +90,7 @@ func (c *rowList) warm(names []Name) {
 		slots[i] = c.slots[names[i].hash()&mask]
 	}
 	for _, s := range slots {
-		r := &c.rows[max(0, c.indexIn(s))]
+		r := c.row(max(0, c.indexIn(s)))
 		c.warmth += uint64(r.name[0]) + r.told
 	}
 }
@@ -93,7 +98,7 @@ func (c *rowList) warm(names []Name) {
 // latest yields each report's last row, in no order.
 func (c *rowList) latest(yield func(*row) bool) {
 	for _, s := range c.slots {
-		if s > 0 && !yield(&c.rows[c.indexIn(s)]) {
+		if s > 0 && !yield(c.row(c.indexIn(s))) {
 			return
 		}
 	}
@@ -101,22 +106,26 @@ func (c *rowList) latest(yield func(*row) bool) {
 
 func (c *rowList) push(r row, w way) {
 	r.summed = r.marks
-	if len(c.rows)%sumEvery == 0 {
+	if c.size()%sumEvery == 0 {
 		c.sums = append(c.sums, c.total)
 	}
-	if 3*len(c.rows) >= 2*len(c.slots) {
+	if 3*c.size() >= 2*len(c.slots) {
 		c.slots = make([]uint32, max(8, 2*len(c.slots)))
-		for i := range c.rows {
+		for i := range c.size() {
 			c.point(i)
 		}
 	}
-	c.rows, c.ways, c.total = append(c.rows, r), append(c.ways, w), r.addTo(c.total)
-	c.point(len(c.rows) - 1)
+	if c.size()%runRows == 0 {
+		c.runs = append(c.runs, make([]row, 0, min(c.size(), runRows)))
+	}
+	last := &c.runs[len(c.runs)-1]
+	*last, c.ways, c.total = append(*last, r), append(c.ways, w), r.addTo(c.total)
+	c.point(c.size() - 1)
 }
 
 // point makes a row its report's last.
 func (c *rowList) point(index int) {
-	s, spare := c.slot(&c.rows[index].name)
+	s, spare := c.slot(&c.row(index).name)
 	*s = spare | uint32(index+1)
 }
 
@@ -127,12 +136,12 @@ func (r *row) addTo(sum uint64) uint64 {
 
 // cursorAt returns that of the first so many rows.
 func (c *rowList) cursorAt(rows int) Cursor {
-	if rows == len(c.rows) {
+	if rows == c.size() {
 		return Cursor{rows, c.total}
 	}
 	sum := c.sums[rows/sumEvery]
 	for i := rows - rows%sumEvery; i < rows; i++ {
-		sum = c.rows[i].addTo(sum)
+		sum = c.row(i).addTo(sum)
 	}
 	return Cursor{rows, sum}
 }

@@ -59,8 +59,8 @@ func (p *Plane) takeHello(l *link, h HelloBody) {
 		}
 	}
 	for _, t := range p.loaded {
-		for i := 0; l.mate && i < len(t.rows); i++ {
-			t.rows[i].told &^= 1 << l.seat
+		for i := 0; l.mate && i < t.size(); i++ {
+			t.row(i).told &^= 1 << l.seat
 		}
 	}
 }
@@ -238,7 +238,7 @@ func (p *Plane) serveShelf(l *link, lane Lane, at *progress) bool {
 	if !p.mayServe(s, lane, t) || !p.open(t) {
 		return false
 	}
-	if c := at.at[lane]; c.Rows > len(t.rows) || c != t.cursorAt(c.Rows) {
+	if c := at.at[lane]; c.Rows > t.size() || c != t.cursorAt(c.Rows) {
 		at.at[lane] = Cursor{}
 	}
 	for at.said[lane] != t.whole {
@@ -276,11 +276,11 @@ func (p *Plane) nextPage(l *link, lane Lane, at *progress) PackedPage {
 	t, i := at.table, at.at[lane].Rows
 	page := PackedPage{PageBody{Nonce: l.server.nonce, Lane: lane}, packedRows{bytes: p.packing[:0]}}
 	wanted := l.way() | wayByLane<<lane
-	for room := l.server.roomFor(p.isNews(lane, t)); i < len(t.rows) && page.rows.n < PageRows && len(page.rows.bytes) < room; i++ {
+	for room := l.server.roomFor(p.isNews(lane, t)); i < t.size() && page.rows.n < PageRows && len(page.rows.bytes) < room; i++ {
 		if t.ways[i]&wanted != wanted {
 			continue
 		}
-		r := &t.rows[i]
+		r := t.row(i)
 		p.work -= 4 * skipWork
 		marks, first := p.owes(l, r)
 		if marks == 0 || lane != SlowLane && first != (lane == FirstLane) {

@@ -85,7 +85,7 @@ func (p *Plane) summed(t *table) bool { return t.end == p.Shelves.End(t.epoch) }
 
 // sum brings the summary of an open table up to date.
 func (p *Plane) sum(t *table) {
-	t.end, t.whole = p.Shelves.End(t.epoch), t.cursorAt(len(t.rows))
+	t.end, t.whole = p.Shelves.End(t.epoch), t.cursorAt(t.size())
 	p.noteChanged(t)
 }
 
