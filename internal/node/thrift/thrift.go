@@ -32,11 +32,15 @@ const (
 	lookEvery = time.Second
 )
 
-var roomyBytes atomic.Uint64
+var (
+	roomyBytes atomic.Uint64
+	cramped    atomic.Bool
+)
 
-// FitNetwork sets roomyBytes. A node among very many needs all of its memory for its roster and its list.
+// FitNetwork sets roomyBytes. A node among very many needs all of its memory for its roster and its list, and has half the garbage.
 func FitNetwork(peers int) {
-	if roomyBytes.Store(0); peers <= 10_000 {
+	cramped.Store(peers > 10_000)
+	if roomyBytes.Store(0); !cramped.Load() {
 		roomyBytes.Store(80 << 20)
 	}
 }
@@ -78,6 +82,9 @@ func nextCollection(last collection) collection {
 	c := collection{at: time.Now(), allocatedBytes: heap[2].Value.Uint64()}
 	gathering := float64(c.allocatedBytes-last.allocatedBytes) * collectEvery.Seconds() / max(c.at.Sub(last.at), time.Millisecond).Seconds()
 	c.percent = garbagePercent(heap[0].Value.Uint64(), heap[1].Value.Uint64(), uint64(gathering), roomyBytes.Load())
+	if cramped.Load() {
+		c.percent /= 2
+	}
 	return c
 }
 
