@@ -57,6 +57,8 @@ func traceCommand() *cobra.Command {
 	flags.StringVar(&o.Trust, "trust", "", "'default' for the trust of 'tallyfold init' (default: any claims, or one source, make an item popular)")
 	flags.Float64Var(&liars, "liars", 0, "share of peers that lie, up to 0.5 (default: a third, but none in steady)")
 	flags.StringToIntVar(&o.Sizes, "size", nil, sizeHelp)
+	flags.IntVar(&o.Like, "like", 0, "take the shape and the load of a network of `N` peers")
+	flags.StringVar(&o.As, "as", "", "with --like, whose load is as in that network: ordinary (the default) or juror")
 	flags.StringVar(&o.Scheme, "scheme", "", schemeHelp)
 	flags.StringVar(&share, "share", "", "print only what machine K of M needs, as `K/M`: for a run with --host-index K and M --hosts")
 	return cmd

@@ -7,14 +7,9 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/trace"
 )
 
-const (
-	campaignShare = 0.2  // Of all deliveries. Each of the rest is seen by one peer.
-	marginalShare = 0.25 // Of campaigns: those sized to lie just either side of the threshold.
-
-	// noticeSeconds is how long before its first delivery the liars know of a
-	// campaign. They are the spammers.
-	noticeSeconds = 0.5
-)
+// noticeSeconds is how long before its first delivery the liars know of a
+// campaign. They are the spammers.
+const noticeSeconds = 0.5
 
 // mail is the steady load: single messages and campaigns, both Poisson arrivals.
 type mail struct {
@@ -22,6 +17,7 @@ type mail struct {
 	perSecond float64
 	buried    float64   // The share of campaigns that the liars bury.
 	junk      *junkMail // Optional.
+	like      *likeness // Optional.
 	due       *agenda
 
 	singles, campaigns, burials *rand.Rand
@@ -37,11 +33,19 @@ func newMail(w *world, rate, buried float64, due *agenda) *mail {
 // run emits the mail, merged with whatever else is on the agenda.
 func (m *mail) run(emit func(trace.Line) error) error {
 	now, nextCampaign := 0.0, 0.0
+	singles := m.perSecond * (1 - CampaignShare)
+	gapAfter := func(size int) float64 {
+		return m.campaigns.ExpFloat64() * float64(size) / (m.perSecond * CampaignShare)
+	}
+	if m.like != nil { // Singles make up the mean peer's mail, unless the campaigns alone are more.
+		rate := m.perSecond / float64(m.Nodes)
+		singles = max(float64(m.Nodes)/10, m.perSecond-m.like.mailOf(m.audiences(), rate))
+		gapAfter = func(int) float64 { return m.campaigns.ExpFloat64() / (m.like.share * m.like.PerSecond(rate)) }
+	}
 	for now < m.end {
-		now = min(m.end, now+m.singles.ExpFloat64()/(m.perSecond*(1-campaignShare)))
+		now = min(m.end, now+m.singles.ExpFloat64()/singles)
 		for nextCampaign < min(now, m.end-noticeSeconds) {
-			size := m.planCampaign(nextCampaign)
-			nextCampaign += m.campaigns.ExpFloat64() * float64(size) / (m.perSecond * campaignShare)
+			nextCampaign += gapAfter(m.planCampaign(nextCampaign))
 		}
 		if m.junk != nil {
 			m.junk.planUntil(now, m.due)
@@ -60,12 +64,10 @@ func (m *mail) run(emit func(trace.Line) error) error {
 func (m *mail) planCampaign(now float64) int {
 	rng := m.campaigns
 	c := campaign{item: fingerprint(rng), start: now + noticeSeconds, to: m.audience()}
-	switch shape := rng.Float64(); {
-	case shape < 0.4: // A ramp. About half of them cross an epoch boundary.
-		c.length, c.ramp = between(rng, 0.2, 0.9)*m.Epoch, true
-	case shape < 0.9: // A burst. The rest arrive everywhere at once.
-		c.length = between(rng, 0.1, 2)
+	if len(c.to) == 0 {
+		return 0
 	}
+	c.length, c.ramp = Spread(rng, m.Epoch)
 	if len(c.to) >= m.threshold && len(m.Liars) > 0 && m.burials.Float64() < m.buried {
 		m.due.add(trace.Line{T: now, Attack: trace.Bury, Item: c.item, By: m.Liars})
 	}
@@ -73,18 +75,16 @@ func (m *mail) planCampaign(now float64) int {
 	return len(c.to)
 }
 
+func (m *mail) audiences() Audiences { return Audiences{m.Nodes, m.threshold, m.popular} }
+
 // audience draws a campaign's recipients.
 func (m *mail) audience() []int {
-	rng := m.campaigns
-	if rng.Float64() < marginalShare {
-		// Only honest peers get these, so the promises apply with nothing to spare.
-		sizes := []int{m.threshold - 1, m.threshold - 1, m.popular, m.popular, m.popular + 1}
-		return m.recipients(rng, max(1, sizes[rng.IntN(len(sizes))]), true)
+	draw := m.audiences().Draw
+	if m.like != nil {
+		draw = func(rng *rand.Rand) (int, bool) { return m.like.draw(rng, m.audiences()) }
 	}
-	// Zipf's law: the campaign of rank r has a size in proportion to 1/r.
-	const smallest = 2
-	largest := float64(max(m.Nodes/2, 2*m.popular))
-	return m.recipients(rng, int(smallest/between(rng, smallest/(largest+1), 1)), false)
+	size, honestOnly := draw(m.campaigns)
+	return m.recipients(m.campaigns, size, honestOnly)
 }
 
 // campaign is one message sent to many peers.

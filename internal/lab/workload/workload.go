@@ -46,6 +46,8 @@ type Options struct {
 	Scheme        string
 	Sizes         map[string]int // As trace.Header.CustomSizes.
 	Share         trace.Share    // One machine's, or the whole.
+	Like          int            // The peers of a larger network, whose shape and load this one takes.
+	As            string         // Whose load that is: AsOrdinary or AsJuror.
 }
 
 // Workload is a trace that has yet to be generated.
@@ -53,6 +55,7 @@ type Workload struct {
 	Header trace.Header
 
 	rate, junk, fakes float64
+	like              *likeness
 	script            func(*script)
 }
 
@@ -102,6 +105,13 @@ func (s scenario) sized(o Options) (*Workload, error) {
 	if o.Scheme != "" {
 		h.Schemes = []string{o.Scheme}
 	}
+	var like *likeness
+	if o.Like != 0 || o.As != "" {
+		var err error
+		if like, err = liken(&h, o.Like, o.As); err != nil {
+			return nil, err
+		}
+	}
 	if s.tune != nil {
 		s.tune(&h)
 	}
@@ -109,7 +119,7 @@ func (s scenario) sized(o Options) (*Workload, error) {
 	if err := h.Validate(); err != nil {
 		return nil, err
 	}
-	return &Workload{Header: h, rate: cmp.Or(o.Rate, DefaultRate), junk: o.Junk, fakes: o.Fakes, script: s.script}, nil
+	return &Workload{Header: h, rate: cmp.Or(o.Rate, DefaultRate), junk: o.Junk, fakes: o.Fakes, like: like, script: s.script}, nil
 }
 
 // Generate calls emit with each line in order of time, and stops at its first
@@ -124,7 +134,7 @@ func (w *Workload) Generate(emit func(trace.Line) error) error {
 		s.junk.perLiar = cmp.Or(w.junk, s.junk.perLiar)
 	}
 	m := newMail(world, w.rate, s.buried, due)
-	m.junk = s.junk
+	m.junk, m.like = s.junk, w.like
 	return m.run(emit)
 }
 
