@@ -6,7 +6,12 @@ package timing
 import (
 	"encoding/hex"
 	"maps"
+	"math"
+	"runtime"
 	"slices"
+
+	"github.com/samber/lo"
+	"golang.org/x/sync/errgroup"
 
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/history"
@@ -36,113 +41,182 @@ var phaseOf = map[stopwatch.Stage]phase{
 	stopwatch.Gathered: gathered, stopwatch.Proved: proved, stopwatch.AtJury: atJury, stopwatch.Proposed: proposed, stopwatch.Certified: certified,
 }
 
-// A journey is when each honest peer that has a part in a phase first finished it, for one popular item.
+// A journey is when the honest peers that have a part in each phase first finished it, for one popular item.
 type journey struct {
 	check.Flag
 	buried bool
 	// holders were offered it by From.
 	holders map[int]bool
-	done    [phases]map[int]history.Time
-}
-
-func (j *journey) note(p phase, peer int, at history.Time) {
-	if j == nil || p <= onDisk && !j.holders[peer] {
-		return
-	}
-	if j.done[p] == nil {
-		j.done[p] = map[int]history.Time{}
-	}
-	took := max(0, at-j.From)
-	if earlier, found := j.done[p][peer]; !found || took < earlier {
-		j.done[p][peer] = took
-	}
+	done    [phases][]history.Time // ascending
 }
 
 // by returns when so many per cent of a phase's peers had finished it, and false if none did.
 func (j *journey) by(p phase, percent int) (history.Time, bool) {
-	return percentile(slices.Collect(maps.Values(j.done[p])), percent), len(j.done[p]) > 0
+	return rank(j.done[p], percent), len(j.done[p]) > 0
 }
 
 // percentile sorts values. The 0th is the least.
 func percentile(values []history.Time, percent int) history.Time {
-	if len(values) == 0 {
-		return 0
-	}
 	slices.Sort(values)
-	return values[max(0, (len(values)*percent+99)/100-1)]
+	return rank(values, percent)
 }
 
-// follow returns the journeys of the items that stopwatches follow, and that are timed with the rest.
-func follow(h *history.History, flags []check.Flag) (all []*journey) {
-	byID, byFingerprint := make([]*journey, len(h.Items)), map[string]*journey{}
+func rank(ascending []history.Time, percent int) history.Time {
+	if len(ascending) == 0 {
+		return 0
+	}
+	return ascending[max(0, (len(ascending)*percent+99)/100-1)]
+}
+
+const never = history.Time(math.MaxInt64)
+
+// A worker is an honest peer, with all that the history has of it.
+type worker struct {
+	peer, machine    int
+	stopwatches      [][]byte
+	posts            []*history.Post
+	lists, certified []*history.List
+
+	// took has when it finished each phase of each journey, or never.
+	took  [][phases]history.Time
+	spent []stopwatch.Record
+}
+
+// A survey follows the items that stopwatches follow, and that are timed with the rest.
+type survey struct {
+	*history.History
+	journeys []*journey
+	workers  []*worker
+	// These have an item's place among the journeys, or -1.
+	byItem, byEntry []int32
+	byFingerprint   map[string]int32
+}
+
+// follow reads each peer's records by themselves, side by side: a large run has a hundred million entries in its lists.
+func follow(h *history.History, flags []check.Flag) *survey {
+	s := &survey{History: h, byItem: slices.Repeat([]int32{-1}, len(h.Items)), byFingerprint: map[string]int32{}}
 	for _, f := range flags {
 		name := h.Items[f.Item].Fingerprint
 		if fingerprint, _ := hex.DecodeString(name); !f.Apart && len(fingerprint) > 0 && stopwatch.Follows(fingerprint) {
-			j := &journey{Flag: f, holders: map[int]bool{}}
-			all, byID[f.Item], byFingerprint[name] = append(all, j), j, j
+			s.byItem[f.Item], s.byFingerprint[name] = int32(len(s.journeys)), int32(len(s.journeys))
+			s.journeys = append(s.journeys, &journey{Flag: f, holders: map[int]bool{}})
 		}
 	}
+	s.byEntry = lo.Map(h.Entries, func(e history.Entry, _ int) int32 { return s.byItem[e.Item] })
 	for _, a := range h.Attacks {
-		if j := byFingerprint[a.Item.Fingerprint]; j != nil {
-			j.buried = true
+		if i, followed := s.byFingerprint[a.Item.Fingerprint]; followed {
+			s.journeys[i].buried = true
 		}
 	}
-	followMail(h, byID)
-	followLists(h, byID)
-	for _, t := range honestTimings(h) {
-		for _, r := range stopwatch.Read(t.File) {
-			byFingerprint[r.Fingerprint].note(phaseOf[r.Stage], t.Peer, r.At.Sub(h.Header.Zero))
-		}
-	}
-	return all
-}
-
-func honestTimings(h *history.History) []history.Timing {
-	return slices.DeleteFunc(slices.Clone(h.Timings), func(t history.Timing) bool { return slices.Contains(h.Header.Liars, t.Peer) })
-}
-
-func followMail(h *history.History, byID []*journey) {
 	for _, o := range h.Offers {
-		if j := byID[o.Item]; j != nil && o.At <= j.From {
+		if i := s.byItem[o.Item]; i >= 0 && o.At <= s.journeys[i].From {
 			for _, peer := range o.To {
-				j.holders[peer] = !slices.Contains(h.Header.Liars, peer)
+				s.journeys[i].holders[peer] = true
 			}
 		}
 	}
-	for _, p := range h.Posts {
+	s.findWorkers()
+	sideBySide(len(s.workers), func(i int) { s.read(s.workers[i]) })
+	sideBySide(len(s.journeys), s.gather)
+	return s
+}
+
+func sideBySide(n int, do func(i int)) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range n {
+		group.Go(func() error {
+			do(i)
+			return nil
+		})
+	}
+	_ = group.Wait() // None fails.
+}
+
+func (s *survey) findWorkers() {
+	all := map[int]*worker{}
+	of := func(peer int) *worker {
+		if all[peer] == nil {
+			all[peer] = &worker{peer: peer}
+		}
+		return all[peer]
+	}
+	for _, t := range s.Timings {
+		w := of(t.Peer)
+		w.machine, w.stopwatches = t.Machine, append(w.stopwatches, t.File)
+	}
+	for i, p := range s.Posts {
+		of(p.Peer).posts = append(of(p.Peer).posts, &s.Posts[i])
+	}
+	for i, l := range s.Lists {
+		of(l.Peer).lists = append(of(l.Peer).lists, &s.Lists[i])
+	}
+	for i, l := range s.Certified {
+		of(l.Peer).certified = append(of(l.Peer).certified, &s.Certified[i])
+	}
+	for _, liar := range s.Header.Liars {
+		delete(all, liar)
+	}
+	s.workers = slices.SortedFunc(maps.Values(all), func(a, b *worker) int { return a.peer - b.peer })
+}
+
+// read takes a peer that never showed an item to have done so when the watch ended.
+func (s *survey) read(w *worker) {
+	var none [phases]history.Time
+	for p := range none {
+		none[p] = never
+	}
+	w.took = slices.Repeat([][phases]history.Time{none}, len(s.journeys))
+	note := func(i int32, p phase, at history.Time) {
+		if i >= 0 && (p > onDisk || s.journeys[i].holders[w.peer]) {
+			w.took[i][p] = min(w.took[i][p], max(0, at-s.journeys[i].From))
+		}
+	}
+	for _, p := range w.posts {
 		for _, item := range p.Accepted {
-			byID[item].note(posted, p.Peer, p.Sent)
-			byID[item].note(onDisk, p.Peer, p.Received)
+			note(s.byItem[item], posted, p.Sent)
+			note(s.byItem[item], onDisk, p.Received)
+		}
+	}
+	for _, r := range lo.FlatMap(w.stopwatches, func(file []byte, _ int) []stopwatch.Record { return stopwatch.Read(file) }) {
+		if i, followed := s.byFingerprint[r.Fingerprint]; followed {
+			note(i, phaseOf[r.Stage], r.At.Sub(s.Header.Zero))
+		} else if r.Spent != nil {
+			w.spent = append(w.spent, r)
+		}
+	}
+	for _, l := range w.certified {
+		for _, e := range l.Entries {
+			note(s.byEntry[e], scored, l.Received)
+		}
+	}
+	for _, l := range w.lists {
+		for _, e := range l.Entries {
+			if i := s.byEntry[e]; i >= 0 && s.Entries[e].Count > 0 {
+				note(i, scored, l.Received)
+				note(i, listed, l.Received)
+			}
+		}
+	}
+	if slices.ContainsFunc(w.lists, func(l *history.List) bool { return l.Received < s.Watched }) {
+		for i := range int32(len(s.journeys)) {
+			note(i, scored, s.Watched)
+			note(i, listed, s.Watched)
 		}
 	}
 }
 
-// followLists takes a peer that never showed an item to have done so when the watch ended.
-func followLists(h *history.History, byID []*journey) {
-	watched := map[int]bool{}
-	for _, l := range h.Certified {
-		for _, e := range l.Entries {
-			byID[h.Entries[e].Item].note(scored, l.Peer, l.Received)
-		}
-	}
-	for _, l := range h.Lists {
-		if l.Received < h.Watched {
-			watched[l.Peer] = true
-		}
-		for _, id := range l.Entries {
-			if e := h.Entries[id]; e.Count > 0 {
-				byID[e.Item].note(scored, l.Peer, l.Received)
-				byID[e.Item].note(listed, l.Peer, l.Received)
+// gather gives a journey its peers' times.
+func (s *survey) gather(i int) {
+	j := s.journeys[i]
+	for _, w := range s.workers {
+		for p, took := range w.took[i] {
+			if took != never {
+				j.done[p] = append(j.done[p], took)
 			}
 		}
 	}
-	for _, j := range byID {
-		if j == nil {
-			continue
-		}
-		for peer := range watched {
-			j.note(scored, peer, h.Watched)
-			j.note(listed, peer, h.Watched)
-		}
+	for _, times := range j.done {
+		slices.Sort(times)
 	}
 }

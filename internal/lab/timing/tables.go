@@ -13,7 +13,6 @@ import (
 
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/history"
-	"tallyfold.org/tallyfold/internal/node/stopwatch"
 )
 
 // Write prints the tables of a timed run, as Markdown.
@@ -21,7 +20,8 @@ func Write(w io.Writer, h *history.History, res *check.Result) error {
 	if len(h.Timings) == 0 {
 		return errors.New("this history has no stopwatches; play the trace with `tallylab run --timed`")
 	}
-	journeys := follow(h, res.Flags)
+	followed := follow(h, res.Flags)
+	journeys := followed.journeys
 	if len(journeys) == 0 {
 		return errors.New("no item that the stopwatches follow became popular; play a longer trace")
 	}
@@ -30,8 +30,8 @@ func Write(w io.Writer, h *history.History, res *check.Result) error {
 	fmt.Fprintf(&out, "%d popular items were scored in %.2f / %.2f s, and listed in %.1f / %.1f s (typical / slowest 1%%). %d are followed here.\n",
 		len(res.Flags), s.ScoreS.P50, s.ScoreS.P99, s.FlagS.P50, s.FlagS.P99, len(journeys))
 	writePhases(&out, journeys)
-	writeSteps(&out, journeys)
-	writeNodes(&out, h, journeys)
+	writeSteps(&out, slices.Clone(journeys))
+	writeNodes(&out, followed)
 	_, err := io.WriteString(w, out.String())
 	return err
 }
@@ -94,48 +94,47 @@ func writeSteps(w io.Writer, journeys []*journey) {
 	}
 }
 
-// A worker is an honest node while the trace played.
-type worker struct {
-	machine int
-	records []stopwatch.Record
+// A timed worker is one that had a stopwatch.
+type timed struct {
+	*worker
 	// lag is by how much it scored items later than half of the nodes did, in the mean.
 	lag   history.Time
 	juror bool
 }
 
 // writeNodes compares the last nodes with the rest, and with the jurors.
-func writeNodes(w io.Writer, h *history.History, journeys []*journey) {
-	halves := lo.Map(journeys, func(j *journey, _ int) history.Time {
-		half, _ := j.by(scored, 50)
-		return half
-	})
-	var workers []worker
-	for _, t := range honestTimings(h) {
-		n := worker{machine: t.Machine, records: stopwatch.Read(t.File)}
-		for i, j := range journeys {
-			_, heard := j.done[proposed][t.Peer]
-			n.lag += (j.done[scored][t.Peer] - halves[i]) / time.Duration(len(journeys))
-			n.juror = n.juror || heard
+func writeNodes(w io.Writer, s *survey) {
+	var workers []timed
+	for _, worker := range s.workers {
+		n := timed{worker: worker}
+		for i, j := range s.journeys {
+			if half, _ := j.by(scored, 50); n.took[i][scored] != never {
+				n.lag += (n.took[i][scored] - half) / time.Duration(len(s.journeys))
+			}
+			n.juror = n.juror || n.took[i][proposed] != never
 		}
-		workers = append(workers, n)
+		if n.stopwatches != nil {
+			workers = append(workers, n)
+		}
 	}
-	slices.SortStableFunc(workers, func(a, b worker) int { return cmp.Compare(a.lag, b.lag) })
+	h := s.History
+	slices.SortStableFunc(workers, func(a, b timed) int { return cmp.Compare(a.lag, b.lag) })
 	writeHeading(w, "% of the time", "lag (ms)", "computing", "frames", "CPU between ticks", "stalled in a tick", "woken late", "asleep", "a sync is open", "ticks/s", "syncs/s", "machines")
 	first := len(workers) * 9 / 10
 	writeWorkers(w, h, "first 90%", workers[:first])
 	writeWorkers(w, h, "last 10%", workers[first:])
 	writeWorkers(w, h, "last node", workers[len(workers)-1:])
-	writeWorkers(w, h, "jurors", lo.Filter(workers, func(n worker, _ int) bool { return n.juror }))
+	writeWorkers(w, h, "jurors", lo.Filter(workers, func(n timed, _ int) bool { return n.juror }))
 }
 
-func writeWorkers(w io.Writer, h *history.History, name string, workers []worker) {
+func writeWorkers(w io.Writer, h *history.History, name string, workers []timed) {
 	var sums [7]time.Duration
 	var all time.Duration
 	var ticks, syncs int
 	for _, n := range workers {
-		for _, r := range n.records {
+		for _, r := range n.spent {
 			at, s := r.At.Sub(h.Header.Zero), r.Spent
-			if s == nil || at < 0 || at > time.Duration(h.Header.Epochs)*h.Header.Epoch {
+			if at < 0 || at > time.Duration(h.Header.Epochs)*h.Header.Epoch {
 				continue
 			}
 			for i, part := range [...]time.Duration{s.Computing, s.Linking, s.Between, s.Stalled, s.Late, s.Asleep, s.Syncing} {
@@ -148,10 +147,10 @@ func writeWorkers(w io.Writer, h *history.History, name string, workers []worker
 	if all == 0 {
 		return
 	}
-	fmt.Fprintf(w, "|%s|%d|", name, lo.MeanBy(workers, func(n worker) history.Time { return n.lag }).Milliseconds())
+	fmt.Fprintf(w, "|%s|%d|", name, lo.MeanBy(workers, func(n timed) history.Time { return n.lag }).Milliseconds())
 	for _, sum := range sums {
 		fmt.Fprintf(w, "%.2f|", 100*sum.Seconds()/all.Seconds())
 	}
-	machines := lo.UniqBy(workers, func(n worker) int { return n.machine })
+	machines := lo.UniqBy(workers, func(n timed) int { return n.machine })
 	fmt.Fprintf(w, "%.1f|%.1f|%d|\n", float64(ticks)/all.Seconds(), float64(syncs)/all.Seconds(), len(machines))
 }
