@@ -22,6 +22,16 @@ func rosters(s *script) {
 	s.changeRoster(2.3*s.Epoch, s.fivePercent(), pick(s.rng, s.everyone, s.fivePercent()))
 }
 
+// sites leaves its first five epochs to faults of whole machines. Then it cuts off every third peer for three quarters of an
+// epoch, and later has the changes of rosters. Where the machines are a multiple of three, those peers are every third machine's.
+func sites(s *script) {
+	siege(s)
+	s.changeRoster(6.3*s.Epoch, s.fivePercent(), nil)
+	s.changeRoster(8.3*s.Epoch, s.fivePercent(), pick(s.rng, s.everyone, s.fivePercent()))
+	site := slices.DeleteFunc(slices.Clone(s.everyone), func(peer int) bool { return peer%3 != 0 })
+	s.cutOff(span{5.4 * s.Epoch, 6.15 * s.Epoch}, site)
+}
+
 // WithRosters adds one to three roster changes to a workload of the soak, and three epochs for them.
 // No change raises the liars' share of the network above a third, or shrinks a network of custom juries.
 func (w *Workload) WithRosters() *Workload {

@@ -40,6 +40,7 @@ var scenarios = []scenario{
 	{"junk-aimed", "junk, all of which belongs to one committee", 4, third, junkWith(aimed), nil},
 	{"silent", "all liars are silent, and 5% of the honest peers are down", 4, third, silent, nil},
 	{"rosters", "siege, while 5% of the peers join; later as many join and as many leave", 7, third, rosters, nil},
+	{"sites", "siege; one site of three is cut off in the sixth epoch, and then the roster changes twice", 13, third, sites, nil},
 	{"slow", "campaigns as long as the window (default: half the run), through rosters, restarts and wipes", 24, third, slow, halfTheRun},
 	{"sampled", "thresholds so high that only a fifth of the holders report (from about 200 nodes)", 5, third, sampled, raiseThresholds},
 }
