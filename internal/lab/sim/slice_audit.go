@@ -27,6 +27,8 @@ type SliceResult struct {
 	// Miscounted is how many listed items' counts were not within 25% by the end, which is before their deadlines.
 	Miscounted int `json:"miscounted"`
 	Rare       int `json:"rare_items"`
+	// Pathless is how many audited items were drawn again, since liars were on every path by which a keeper could have gathered them.
+	Pathless int `json:"pathless"`
 	// Of the audited items' Reported reports, Saved had receipts, and Tallied were those of items whose tallies an honest member signed.
 	Reported int `json:"reported"`
 	Saved    int `json:"saved"`
@@ -62,6 +64,7 @@ type audit struct {
 	epochs             map[roster.ID]uint64 // the last that each peer answered with
 	cutAt              time.Duration
 	looks, staleLooks  int
+	pathless           int
 	violations         []string
 }
 
@@ -180,7 +183,7 @@ func (c Cost) detailed(p *process) Cost {
 
 func (s *slice) judge(costs map[string]Cost) *SliceResult {
 	r := &SliceResult{Nodes: s.Nodes, Running: len(s.running), Workload: s.Workload, Seed: s.Seed, Costs: costs}
-	r.Jurors = len(s.juriesOf(1)[0].Jurors)
+	r.Jurors, r.Pathless = len(s.juriesOf(1)[0].Jurors), s.pathless
 	r.StaleShare = math.Round(1e4*float64(s.staleLooks)/float64(s.looks)) / 1e4
 	delays, asking := map[*Delays][]float64{}, 0
 	for i, f := range s.followed {

@@ -150,7 +150,7 @@ func (s *slice) auditedCampaign(home int, first bool) {
 
 // campaign delivers an item that the liars bury, and whose home and jury run.
 func (s *slice) campaign(home int, holders []roster.ID, length time.Duration) {
-	item := s.itemWhere(buried, func(a rules.Assignment) bool { return a.Home == home && a.Jury == 0 })
+	item := s.itemWhere(buried, func(a rules.Assignment) bool { return a.Home == home && a.Jury == 0 && s.canGather(holders, a) })
 	s.bury(item)
 	c := s.follow(item, len(holders))
 	for _, holder := range holders {
@@ -169,6 +169,29 @@ func (s *slice) campaign(home int, holders []roster.ID, length time.Duration) {
 			}
 		})
 	}
+}
+
+// canGather says whether the home or the twin can come by all the reports of a buried item. Promise 1 assumes that. With the
+// default sizes it is false for under one item in 100,000, but with committees of 9 and three hops for one in twelve.
+func (s *slice) canGather(holders []roster.ID, a rules.Assignment) bool {
+	home, twin := a.Home, a.Committee(1)
+	allReach := func(to int) bool {
+		return !slices.ContainsFunc(holders, func(id roster.ID) bool { return !s.hasHonestPath(s.committeeOf(id), to) })
+	}
+	if s.hasHonestPath(twin, home) || allReach(home) || allReach(twin) {
+		return true
+	}
+	s.pathless++
+	return false
+}
+
+func (s *slice) hasHonestPath(from, to int) bool {
+	for path := range s.rules.Layout.Paths() {
+		if !slices.ContainsFunc(s.standIns.way(nil, from, to, path), func(id roster.ID) bool { return s.nodes[id].liar }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *slice) bury(item evidence.Item) {

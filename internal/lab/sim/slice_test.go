@@ -33,6 +33,7 @@ func TestASliceListsDrawnClaims(t *testing.T) {
 }
 
 func needPromisesKept(t *testing.T, r *SliceResult) {
+	t.Logf("%d items were drawn again for want of an honest path", r.Pathless)
 	for _, violation := range r.Violations {
 		t.Error(violation)
 	}
