@@ -15,7 +15,7 @@ func Main() int {
 		soakCommand(),
 		scaleCommand(),
 		checkCommand(), timeCommand(),
-		compareCommand(),
+		compareCommand(), interfacesCommand(),
 		scoreCommand(),
 		liarCommand(), liarsCommand(),
 	)

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strconv"
 	"syscall"
+
+	"tallyfold.org/tallyfold/internal/lab/cores"
 )
 
 // rival is one central server, which all relays use.
@@ -131,7 +133,7 @@ func rspamdOnRedis(ctx context.Context, r *rival, cores int) error {
 func (r *rival) port() (protocol, string) { return r.protocol, r.address }
 
 func (r *rival) processes() (server, rest []int) {
-	return slices.DeleteFunc(numbered("/proc"), func(pid int) bool {
+	return slices.DeleteFunc(cores.Numbered("/proc"), func(pid int) bool {
 		group, _ := syscall.Getpgid(pid)
 		return !slices.ContainsFunc(r.programs, func(p *exec.Cmd) bool { return p.Process.Pid == group })
 	}), nil

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/lab/meter"
+	"tallyfold.org/tallyfold/internal/lab/cores"
 )
 
 const (
@@ -41,7 +41,7 @@ type Turn struct {
 
 // Speed gives the servers turns, and tells of each as it ends. It takes the process's cores for its own.
 func Speed(ctx context.Context, o Options, tell func(Turn)) error {
-	cores, err := divideCores(o.Cores)
+	division, err := cores.Divide(o.Cores)
 	if err != nil {
 		return err
 	}
@@ -53,14 +53,14 @@ func Speed(ctx context.Context, o Options, tell func(Turn)) error {
 		{"Rspamd, Redis", rivalStarter(fuzzy{}, rspamdOnRedis)},
 	}
 	for _, c := range slices.Repeat(racers, o.Rounds) {
-		if err := race(ctx, c, o, cores, tell); err != nil {
+		if err := race(ctx, c, o, division, tell); err != nil {
 			return fmt.Errorf("%s: %w", c.name, err)
 		}
 	}
 	return nil
 }
 
-func race(ctx context.Context, c contestant, o Options, cores cores, tell func(Turn)) (err error) {
+func race(ctx context.Context, c contestant, o Options, division cores.Division, tell func(Turn)) (err error) {
 	s, err := c.start(ctx, setting{cores: o.Cores, epoch: max(speedEpoch, 2*o.Length), bin: o.Bin})
 	if err != nil {
 		return err
@@ -72,10 +72,10 @@ func race(ctx context.Context, c contestant, o Options, cores cores, tell func(T
 		return err
 	}
 	server, rest := s.processes()
-	pin(cores.server, server...)
-	pin(cores.rest, rest...)
-	pin(cores.load, os.Getpid())
-	defer pin(cores.all, os.Getpid())
+	cores.Pin(division.Server, server...)
+	cores.Pin(division.Rest, rest...)
+	cores.Pin(division.Load, os.Getpid())
+	defer cores.Pin(division.All, os.Getpid())
 	for _, l.perSecond = range []int{pacedPerSecond, 0} {
 		turn, err := measure(ctx, s, l)
 		if err != nil {
@@ -107,12 +107,12 @@ func populate(ctx context.Context, s system) ([]digest, error) {
 func measure(ctx context.Context, s system, l load) (Turn, error) {
 	server, rest := s.processes()
 	sightedBefore, errBefore := s.sightings(ctx)
-	serverBefore, restBefore, start := cpu(server), cpu(rest), time.Now()
+	serverBefore, restBefore, start := cores.Used(server), cores.Used(rest), time.Now()
 	score, err := l.run(ctx)
 	turn := Turn{
 		Offered: l.perSecond, Seconds: time.Since(start).Seconds(),
 		Right: score.right, Wrong: score.wrong, Failed: score.failed, Novel: score.novel,
-		CPUSeconds: (cpu(server) - serverBefore).Seconds(), OthersCPUSeconds: (cpu(rest) - restBefore).Seconds(),
+		CPUSeconds: (cores.Used(server) - serverBefore).Seconds(), OthersCPUSeconds: (cores.Used(rest) - restBefore).Seconds(),
 	}
 	if n := len(score.waits); n > 0 {
 		turn.P99Millis = float64(score.waits[n*99/100].Microseconds()) / 1000
@@ -120,12 +120,4 @@ func measure(ctx context.Context, s system, l load) (Turn, error) {
 	sighted, errAfter := s.sightings(ctx)
 	turn.Sightings = sighted - sightedBefore
 	return turn, errors.Join(err, errBefore, errAfter)
-}
-
-func cpu(pids []int) (sum time.Duration) {
-	for _, pid := range pids {
-		used, _, _ := meter.Process(pid) // One that has died shows in the answers.
-		sum += used
-	}
-	return sum
 }
