@@ -281,7 +281,7 @@ type Status struct {
 
 // Trouble is something that is wrong, or soon may be.
 type Trouble struct {
-	Topic string `json:"topic" enum:"disk,protocol,roster,neighbours,clock,catching_up,juries,absence,seed,authorities,mail,overload,schemes"`
+	Topic string `json:"topic" enum:"disk,protocol,roster,neighbours,clock,catching_up,juries,absence,seed,authorities,mail,overload,backlog,schemes"`
 	Found string `json:"found" doc:"What it is, in words."`
 	Fix   string `json:"fix" doc:"What to do about it."`
 }

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clearing"
+	"tallyfold.org/tallyfold/internal/mail/backlog"
 	"tallyfold.org/tallyfold/internal/mail/dnslist"
 	"tallyfold.org/tallyfold/internal/mail/inlet"
 	"tallyfold.org/tallyfold/internal/mail/pyzor"
@@ -23,14 +25,15 @@ import (
 
 // ports are the UDP ports for mail filters. With none open, they cost nothing.
 type ports struct {
-	inlet *inlet.Inlet
-	open  []port
+	inlet      *inlet.Inlet
+	backlogDir string
+	open       []port
 }
 
 type port struct {
 	*datagram.Port
 	table      string // in node.toml
-	newHandler func(datagram.Later) datagram.Handler
+	newHandler func(datagram.Later) (datagram.Handler, datagram.Settle)
 }
 
 // answerer is a protocol's server.
@@ -54,7 +57,7 @@ func openPorts(h *home.Home, n *driver, past inlet.Past, clearings *clearing.Boo
 		return &ports{}, nil
 	}
 	d := inlet.New(h.Genesis, sparing{n, clearings}, past)
-	p := &ports{inlet: d}
+	p := &ports{inlet: d, backlogDir: filepath.Join(h.DataDir(), backlog.DirName)}
 	n.portCounters = d.Counters
 	err := errors.Join(
 		p.listen("pyzor", h.Config.Pyzor, func(door *inlet.Door, later datagram.Later) answerer {
@@ -116,9 +119,9 @@ func (p *ports) listen(table string, config home.MailPort, newAnswerer func(*inl
 	if err != nil {
 		return fmt.Errorf("%w; free that address, or change %s.listen in node.toml", err, table)
 	}
-	p.open = append(p.open, port{udp, table, func(later datagram.Later) datagram.Handler {
+	p.open = append(p.open, port{udp, table, func(later datagram.Later) (datagram.Handler, datagram.Settle) {
 		door := &inlet.Door{Inlet: p.inlet}
-		return guard(clients, door, newAnswerer(door, later))
+		return guard(clients, door, newAnswerer(door, later)), door.Settle
 	}})
 	return nil
 }
@@ -133,15 +136,24 @@ func guard(clients access.Networks, door *inlet.Door, a answerer) datagram.Handl
 	}
 }
 
+// trouble is as [inlet.Inlet.Trouble].
+func (p *ports) trouble() (waiting int, droppedAt time.Time) {
+	if p.inlet == nil {
+		return 0, time.Time{}
+	}
+	return p.inlet.Trouble()
+}
+
 // start serves until ctx is done, and then closes the ports.
 func (p *ports) start(ctx context.Context, running *sync.WaitGroup, log *slog.Logger) {
 	if len(p.open) > 0 {
 		running.Go(func() { p.inlet.Run(ctx) })
+		running.Go(func() { p.inlet.KeepBacklog(ctx, p.backlogDir, log) })
 	}
 	for _, port := range p.open {
 		log.Info("serving mail filters", "port", port.table, "listen", port.Addr().String())
 		running.Go(func() {
-			if err := port.Serve(ctx, port.newHandler); err != nil {
+			if err := port.ServeBatches(ctx, port.newHandler); err != nil {
 				log.Error("the port has failed; restart the node", "port", port.table, "error", err)
 			}
 		})

@@ -37,7 +37,8 @@ func TestThePyzorPortOpensAndRefusesOnceClaimsAreDropped(t *testing.T) {
 	defer p.open[0].Close()
 	for _, op := range []string{"check", "info", "report"} {
 		question := "Op: " + op + "\nOp-Digest: " + trialPrint + "\nThread: 4711\nPV: 2.1\n\n"
-		if got := p.open[0].newHandler(nil)(nil, []byte(question), netip.MustParseAddr("127.0.0.1"), time.Now()); !strings.HasPrefix(string(got), "Code: 403") {
+		handle, _ := p.open[0].newHandler(nil)
+		if got := handle(nil, []byte(question), netip.MustParseAddr("127.0.0.1"), time.Now()); !strings.HasPrefix(string(got), "Code: 403") {
 			t.Errorf("%s: %q", op, got)
 		}
 	}

@@ -38,8 +38,7 @@ const (
 // Inlet is what the server needs of a [inlet.Door].
 type Inlet interface {
 	Look(evidence.Item) inlet.Verdict
-	Sight(evidence.Item) bool
-	Save(items []evidence.Item, done func(error)) error
+	Check(item evidence.Item, later func() (tell func(inlet.Verdict, error))) (inlet.Verdict, error)
 	Standing() inlet.Verdict
 	EndsAnother(evidence.Item) bool
 }
@@ -162,22 +161,21 @@ func (s *Server) judge(reply []byte, subject subject, respond func(reply []byte,
 	if !subject.seen {
 		return respond(reply, s.inlet.Look(subject.item))
 	}
-	if v := s.inlet.Look(subject.item); v.Stale != "" {
-		s.inlet.Sight(subject.item)
-		return respond(reply, v)
-	}
-	answer := s.later()
-	err := s.inlet.Save([]evidence.Item{subject.item}, func(err error) {
-		if err == nil || errors.Is(err, inlet.ErrNotMember) { // A follower has nothing to keep.
-			answer(respond(nil, s.inlet.Look(subject.item)))
-		} else {
-			answer(respond(nil, inlet.Verdict{Stale: err.Error()}))
-		}
+	v, err := s.inlet.Check(subject.item, func() func(inlet.Verdict, error) {
+		answer := s.later()
+		return func(v inlet.Verdict, err error) { answer(respond(nil, staleIf(err, v))) }
 	})
-	if err != nil {
-		return respond(reply, inlet.Verdict{Stale: err.Error()})
+	if errors.Is(err, inlet.ErrLater) {
+		return reply
 	}
-	return reply
+	return respond(reply, staleIf(err, v))
+}
+
+func staleIf(err error, v inlet.Verdict) inlet.Verdict {
+	if err != nil {
+		return inlet.Verdict{Stale: err.Error()}
+	}
+	return v
 }
 
 func address(v inlet.Verdict) [4]byte {

@@ -311,7 +311,7 @@ func TestASightingThatWaitedInTheSocketIsClaimedInTheEpochInWhichItCame(t *testi
 	synctest.Test(t, func(t *testing.T) {
 		in, n := newInlet()
 		n.now.Wall = in.genesis.StartOf(4).Add(time.Second)
-		late, prompt := &Door{in, time.Now().Add(-2 * time.Second)}, &Door{in, time.Now()}
+		late, prompt := &Door{Inlet: in, Came: time.Now().Add(-2 * time.Second)}, &Door{Inlet: in, Came: time.Now()}
 		for i, step := range []struct {
 			take  func()
 			epoch uint64

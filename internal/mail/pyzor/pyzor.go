@@ -31,7 +31,7 @@ const (
 // Inlet is what the server needs of a [inlet.Door].
 type Inlet interface {
 	Look(evidence.Item) inlet.Verdict
-	Sight(evidence.Item) bool
+	Check(item evidence.Item, later func() (tell func(inlet.Verdict, error))) (inlet.Verdict, error)
 	Save(items []evidence.Item, done func(error)) error
 }
 
@@ -107,7 +107,7 @@ func (s *Server) perform(r *request) response {
 	case op == "check":
 		return s.check(r.digests[0], r.thread)
 	case op == "info":
-		return s.info(r.digests[0])
+		return responseTo(r.digests[0], s.inlet.Look(r.digests[0]))
 	default:
 		return s.report(r)
 	}
@@ -115,31 +115,33 @@ func (s *Server) perform(r *request) response {
 
 // check answers once its sighting is on disk, and refuses if that fails. A stale node refuses at once.
 func (s *Server) check(item evidence.Item, thread uint16) response {
-	look := func() response {
-		r := s.info(item)
-		if r.count > 0 {
-			r.count = min(max(r.count, leastHit), mostHit)
-		}
-		return r
+	if item == inlet.EmptyMail {
+		return responseTo(item, s.inlet.Look(item))
 	}
-	switch r := look(); {
-	case item == inlet.EmptyMail:
-		return r
-	case r.code != 200:
-		s.inlet.Sight(item)
-		return r
-	}
-	return s.save([]evidence.Item{item}, thread, func(saved response) response {
-		if saved.code == 200 || saved.code == 403 { // A follower has nothing to keep.
-			return look() // The wait may have outlasted the first answer.
-		}
-		return saved
+	v, err := s.inlet.Check(item, func() func(inlet.Verdict, error) {
+		answer := s.later()
+		return func(v inlet.Verdict, err error) { answer(checked(item, v, err).appendTo(nil, thread)) }
 	})
+	return checked(item, v, err)
 }
 
-// info is no sighting, and gives the count as it is listed.
-func (s *Server) info(item evidence.Item) response {
-	r, v := ok(), s.inlet.Look(item)
+func checked(item evidence.Item, v inlet.Verdict, err error) response {
+	if err != nil {
+		return unsaved(err)
+	}
+	r := responseTo(item, v)
+	if r.count > 0 {
+		r.count = min(max(r.count, leastHit), mostHit)
+	}
+	if v.Uncounted && r.code == 200 {
+		r.diag = "OK, but there was no room to count it"
+	}
+	return r
+}
+
+// responseTo gives the count as it is listed.
+func responseTo(item evidence.Item, v inlet.Verdict) response {
+	r := ok()
 	r.epoch = v.Epoch
 	switch {
 	case v.Stale != "":
@@ -160,23 +162,28 @@ func (s *Server) info(item evidence.Item) response {
 // report is answered later, since its OK says that the digests are on disk.
 func (s *Server) report(r *request) response {
 	items := slices.DeleteFunc(r.digests, func(item evidence.Item) bool { return item == inlet.EmptyMail })
-	return s.save(items, r.thread, func(saved response) response { return saved })
-}
-
-// save answers with what told makes of the outcome.
-func (s *Server) save(items []evidence.Item, thread uint16, told func(saved response) response) response {
-	answer := s.later()
+	answer, thread := s.later(), r.thread
 	err := s.inlet.Save(items, func(err error) {
 		saved := ok()
-		if errors.Is(err, inlet.ErrNotMember) {
-			saved = response{code: 403, diag: "Not saved, since this node is not a member"}
-		} else if err != nil {
-			saved = response{code: 503, diag: "Not saved, try again shortly"}
+		if err != nil {
+			saved = unsaved(err)
 		}
-		answer(told(saved).appendTo(nil, thread))
+		answer(saved.appendTo(nil, thread))
 	})
 	if err != nil {
-		return told(response{code: 429, diag: "Overloaded, try again shortly"})
+		return unsaved(err)
 	}
 	return response{}
+}
+
+func unsaved(err error) response {
+	switch {
+	case errors.Is(err, inlet.ErrLater):
+		return response{}
+	case errors.Is(err, inlet.ErrFull):
+		return response{code: 429, diag: "Overloaded, try again shortly"}
+	case errors.Is(err, inlet.ErrNotMember):
+		return response{code: 403, diag: "Not saved, since this node is not a member"}
+	}
+	return response{code: 503, diag: "Not saved, try again shortly"}
 }

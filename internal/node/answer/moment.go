@@ -25,6 +25,7 @@ type Moment struct {
 	// Why is the reason for Stale.
 	Why   string
 	Doubt list.Doubt
+	Time  clock.Time
 
 	list   *list.List
 	losses uint64
@@ -35,7 +36,7 @@ type Moment struct {
 func Now(n Node) Moment {
 	standing, now := n.Standing() // First, or it could vouch for a list that was still incomplete.
 	l := n.List()
-	m := Moment{Standing: Standing(standing, now), Why: standing.Stale(now), list: l, losses: l.Losses(), Doubt: l.Doubt()}
+	m := Moment{Standing: Standing(standing, now), Why: standing.Stale(now), list: l, losses: l.Losses(), Doubt: l.Doubt(), Time: now}
 	m.lags = m.Stale && !standing.OutOfTouch(now)
 	// Entries expire in a tick, a moment before the node publishes its new epoch.
 	if oldest := l.Oldest(); oldest > 0 && m.Epoch > 0 {
@@ -50,13 +51,16 @@ func Now(n Node) Moment {
 
 // Read has read look at the list, and again if the list lost an entry or the standing or the doubt changed meanwhile.
 // So what it last saw has all that the list had at its Moment, and was listed under that standing.
-func Read(n Node, read func(Moment)) {
-	for before := Now(n); ; {
+func Read(n Node, read func(Moment)) { ReadFrom(Now(n), n, read) }
+
+// ReadFrom is Read, given a moment that is not from before the question came. It returns a later one.
+func ReadFrom(before Moment, n Node, read func(Moment)) Moment {
+	for {
 		read(before)
 		after := Now(n)
 		same := after.Epoch == before.Epoch && after.Stale == before.Stale // A newer head takes nothing from the older.
 		if same && after.Doubt.Why == before.Doubt.Why && after.losses == before.losses {
-			return
+			return after
 		}
 		before = after
 	}

@@ -41,6 +41,8 @@ type Local struct {
 	Ports []string
 	// Pyzor says that the Pyzor port is open.
 	Pyzor bool
+	// PortTrouble, if set, returns how many of the ports' sightings wait on disk, and when one was last dropped.
+	PortTrouble func() (waiting int, droppedAt time.Time)
 	// OnlyFollows says that its operator does not mean its mail to count.
 	OnlyFollows bool
 }

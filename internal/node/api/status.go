@@ -79,6 +79,11 @@ func (s *server) describeAt(at answer.Moment) client.Status {
 	if refused := s.mailRefused.Load(); refused != nil {
 		facts.MailRefused = *refused
 	}
+	if s.local.PortTrouble != nil {
+		var droppedAt time.Time
+		facts.Backlog, droppedAt = s.local.PortTrouble()
+		facts.Dropping = time.Since(droppedAt) < health.WarnOfDrops
+	}
 	status.ClearRequests = s.clearRequests()
 	status.NotCounted = health.NotCounted(facts)
 	status.Cause, status.Warnings = health.Cause(facts), health.Warnings(facts)

@@ -22,12 +22,12 @@ func newSocket(conn *net.UDPConn, _ time.Duration) (*socket, error) { return &so
 func listenBeside(*net.UDPConn) (*net.UDPConn, error) { return nil, errors.ErrUnsupported }
 
 // exchange answers one question.
-func (s *socket) exchange(handle responder) error {
+func (s *socket) exchange(handle responder, settle Settle) error {
 	n, from, err := s.conn.ReadFromUDPAddrPort(s.question[:])
 	if err != nil || n > MaxBytes {
 		return err
 	}
-	if s.reply = handle(s.reply[:0], s.question[:n], from, time.Now()); len(s.reply) > 0 {
+	if s.reply = handle(s.reply[:0], s.question[:n], from, time.Now()); settle() && len(s.reply) > 0 {
 		_, _ = s.conn.WriteToUDPAddrPort(s.reply, from) // The client will ask again.
 	}
 	return nil

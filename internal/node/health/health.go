@@ -35,6 +35,9 @@ type Facts struct {
 	Doubt string
 	// Pyzor says that the Pyzor port is open.
 	Pyzor bool
+	// Backlog is how many of the ports' sightings wait on disk. Dropping says that one has been dropped within WarnOfDrops.
+	Backlog  int
+	Dropping bool
 	// MailRefused is why no key of the latest message was reported.
 	MailRefused error
 	// PastUnreadable says that a file of past listings cannot be read, and PastUnfetched that a long fetch has yet to bring some.
@@ -132,7 +135,7 @@ func (f Facts) whyUnheard(required int) *client.Trouble {
 
 // Warnings returns what has not stopped the node, but may stop it or its network.
 func Warnings(f Facts) (warnings []client.Trouble) {
-	for _, w := range []*client.Trouble{f.absence(), f.overload(), f.shortWindow(), f.comingProtocol(), f.leaving(), f.noClaims(), f.oldSeed(), f.fewAuthorities(), f.pastInDoubt(), f.reportsInDoubt()} {
+	for _, w := range []*client.Trouble{f.absence(), f.overload(), f.backlog(), f.shortWindow(), f.comingProtocol(), f.leaving(), f.noClaims(), f.oldSeed(), f.fewAuthorities(), f.pastInDoubt(), f.reportsInDoubt()} {
 		if w != nil {
 			warnings = append(warnings, *w)
 		}

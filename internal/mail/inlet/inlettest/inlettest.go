@@ -54,5 +54,21 @@ func (in *Inlet) Save(items []evidence.Item, done func(error)) error {
 	return nil
 }
 
+// Check is as [inlet.Door.Check] within the node's rate, but tells before it returns.
+func (in *Inlet) Check(item evidence.Item, later func() func(inlet.Verdict, error)) (inlet.Verdict, error) {
+	v := in.Look(item)
+	switch room := in.Sight(item); {
+	case v.Stale != "":
+		return v, nil
+	case !room:
+		return inlet.Verdict{}, inlet.ErrFull
+	case in.Unsaved == inlet.ErrNotMember:
+		later()(v, nil)
+	default:
+		later()(v, in.Unsaved)
+	}
+	return inlet.Verdict{}, inlet.ErrLater
+}
+
 // EndsAnother is as [inlet.Inlet.EndsAnother].
 func (in *Inlet) EndsAnother(item evidence.Item) bool { return item.String() == in.Ending }
