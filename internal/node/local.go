@@ -55,6 +55,7 @@ func (n *node) startLocal(ctx context.Context, running *sync.WaitGroup) {
 		return standing.Tempo
 	}
 	fetch := n.local.Past.FetchMissed(remember.Network{
+		Epoch:   func() uint64 { return answer.EpochOf(n.driver.standing.Load().Epoch, n.driver.list) },
 		Current: current, Past: past, Draw: n.drawMembers, Unanswering: n.unansweringMembers, StartOf: n.home.Genesis.StartOf, Tempo: tempo,
 	})
 	running.Go(func() { follow(ctx) })

@@ -38,15 +38,20 @@ func Now(n Node) Moment {
 	l := n.List()
 	m := Moment{Standing: Standing(standing, now), Why: standing.Stale(now), list: l, losses: l.Losses(), Doubt: l.Doubt(), Time: now}
 	m.lags = m.Stale && !standing.OutOfTouch(now)
-	// Entries expire in a tick, a moment before the node publishes its new epoch.
-	if oldest := l.Oldest(); oldest > 0 && m.Epoch > 0 {
-		m.Epoch = max(m.Epoch, oldest+rules.Retain)
-	}
+	m.Epoch = EpochOf(m.Epoch, l)
 	// A doubt ends in a tick too, a moment before the node publishes the head that has ended it.
 	if h := standing.Head; h != nil && h.Update().Jury == rules.BareHead {
 		m.Doubt.Why, m.Doubt.Of = cmp.Or(m.Doubt.Why, witnessed.NoFirmHead), func(evidence.Item) bool { return true }
 	}
 	return m
+}
+
+// EpochOf returns the epoch of an answer. Entries expire in a tick, a moment before the node publishes its new epoch.
+func EpochOf(published uint64, l *list.List) uint64 {
+	if oldest := l.Oldest(); oldest > 0 && published > 0 {
+		return max(published, oldest+rules.Retain)
+	}
+	return published
 }
 
 // Read has read look at the list, and again if the list lost an entry or the standing or the doubt changed meanwhile.

@@ -35,6 +35,8 @@ type Ask func(ctx context.Context, query []byte) (page []byte, err error)
 type Network struct {
 	// Current returns the node's epoch, unless it is stale.
 	Current func() (epoch uint64, ok bool)
+	// Epoch, if set, returns that epoch alone, and reads no clock. Every search asks for it, and a message makes hundreds.
+	Epoch func() uint64
 	// Past returns that of the node's newest head.
 	Past func() []rules.Ref
 	// Draw returns Drawn other members at random, or all of them, and the size of the roster.
@@ -52,8 +54,9 @@ func (net *Network) noteOf(n rules.Note) note { return note{n.Hash, seconds(net.
 
 // gaps is what a store may have missed. Its mu guards it.
 type gaps struct {
-	// current is Network.Current, or nil for a store that fetches nothing.
+	// current is Network.Current, or nil for a store that fetches nothing. epoch is Network.Epoch.
 	current func() (epoch uint64, ok bool)
+	epoch   func() uint64
 	// next is the first epoch whose listings the node would miss by stopping now.
 	next uint64
 	// doubt is why the list was in doubt when next last moved, and doubtedFrom what next was when that began, or 0.
@@ -75,6 +78,15 @@ type gaps struct {
 	retractedAt time.Time
 	// uncoveredFrom is the first epoch of those, or 0.
 	uncoveredFrom uint64
+}
+
+// present returns the node's epoch, stale or not.
+func (g *gaps) present() uint64 {
+	if g.epoch != nil {
+		return g.epoch()
+	}
+	epoch, _ := g.current()
+	return epoch
 }
 
 // found says whether there is a new gap, for a node in some epoch whose list has some doubt.
@@ -118,8 +130,7 @@ func (s *Store) hasNewGap() bool {
 	if s.gaps.current == nil {
 		return false
 	}
-	epoch, _ := s.gaps.current()
-	found := s.gaps.found(epoch, s.doubt())
+	found := s.gaps.found(s.gaps.present(), s.doubt())
 	if found {
 		s.look()
 	}
@@ -133,7 +144,7 @@ func (s *Store) FetchMissed(net Network) (run func(context.Context)) {
 	defer s.mu.Unlock()
 	net = net.withBudget()
 	s.net.Store(&net)
-	s.gaps.current, s.gaps.next = net.Current, max(1, s.lacksFrom)
+	s.gaps.current, s.gaps.epoch, s.gaps.next = net.Current, net.Epoch, max(1, s.lacksFrom)
 	return func(ctx context.Context) {
 		var mending sync.WaitGroup
 		mending.Go(func() { s.keepMending(ctx, net) })
