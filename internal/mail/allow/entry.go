@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 	"unicode/utf8"
 
@@ -81,22 +82,27 @@ func checkFingerprint(digits string) error {
 
 // Each of these finds what does not belong in a name.
 var (
-	notInDomain = regexp.MustCompile(`[^\pL\pM\pN._*-]`)
+	notInDomain = whenNeeded(`[^\pL\pM\pN._*-]`)
 	// A list's name need not be a host's (RFC 2919), unless a signature is to be aligned with it.
-	notInListID = regexp.MustCompile(`^list-id:|^'|[@<>,;"\\\p{Pi}\p{Pf}\pC]`)
+	notInListID = whenNeeded(`^list-id:|^'|[@<>,;"\\\p{Pi}\p{Pf}\pC]`)
 	// An author's address is read without its quotes, and may then hold almost anything.
-	notInAuthor = regexp.MustCompile(`^(mailto|smtp|from):|^\^?\.\*|^[<"\p{Pi}]|\pC`)
+	notInAuthor = whenNeeded(`^(mailto|smtp|from):|^\^?\.\*|^[<"\p{Pi}]|\pC`)
 	// A mail server would take any other character for a name, group, comment, quote or route.
-	notInRecipient = regexp.MustCompile("^\\^?\\.\\*|[^\\pL\\pM\\pN.#$&'*+/=?^_`{|}~-]")
+	notInRecipient = whenNeeded("^\\^?\\.\\*|[^\\pL\\pM\\pN.#$&'*+/=?^_`{|}~-]")
 
 	addressLiteral = regexp.MustCompile(`^\[[\w.:*]+\]$`)
 )
+
+// whenNeeded is for patterns of Unicode's classes, which would take milliseconds of every command's start.
+func whenNeeded(pattern string) func() *regexp.Regexp {
+	return sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(pattern) })
+}
 
 // PlainRecipient says whether an address has nothing by which a mail server would deliver it elsewhere. Only such can
 // be allowed: Postfix passes on what the client wrote, and delivers "abuse@x<ada@example.org>" to Ada.
 func PlainRecipient(address string) bool {
 	local, domain, _ := strings.Cut(address, "@")
-	return local != "" && domain != "" && !notInRecipient.MatchString(local) && !notInDomain.MatchString(domain)
+	return local != "" && domain != "" && !notInRecipient().MatchString(local) && !notInDomain().MatchString(domain)
 }
 
 func (e entry) checkAddress() error {
@@ -108,7 +114,7 @@ func (e entry) checkAddress() error {
 	if e.kind == KindRecipient {
 		foreign = notInRecipient
 	}
-	if err := checkFor(foreign, local); err != nil {
+	if err := checkFor(foreign(), local); err != nil {
 		return err
 	}
 	if e.kind == KindSpoofableSender && addressLiteral.MatchString(domain) {
@@ -122,7 +128,7 @@ func (e entry) checkDomain(name string) error {
 	if e.kind == KindSpoofableListID {
 		foreign = notInListID
 	}
-	if err := checkFor(foreign, name); err != nil {
+	if err := checkFor(foreign(), name); err != nil {
 		return err
 	}
 	if slices.Contains(strings.Split(name, "."), "") {

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
 )
@@ -22,8 +23,9 @@ var (
 	sentFolder = folderNamed(`^sent|gesendet\pL*|envoy(é|&AOk-)s|enviad[oa]s|inviata|verzonden`)
 )
 
-func folderNamed(names string) *regexp.Regexp {
-	return regexp.MustCompile(`(?i)(^|[^\pL\pN])(` + names + `)($|[^\pL\pN])`)
+// folderNamed compiles its pattern only when that is needed, since it takes milliseconds of every command's start.
+func folderNamed(names string) func() *regexp.Regexp {
+	return sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?i)(^|[^\pL\pN])(` + names + `)($|[^\pL\pN])`) })
 }
 
 // junkField is a field, as "name: value", that says so.
@@ -58,8 +60,8 @@ func SaysJunk(name, value string) bool {
 var notJunk = regexp.MustCompile(`(?i)\b(no[nt]?|kein)[ _-](spam|junk)|` +
 	`spam.+(trash|bin|papierkorb|papelera|corbeille|cestino|lixeira|prullenbak)`)
 
-func isFolder(kind *regexp.Regexp, name string) bool {
-	return kind.MatchString(name) && !notJunk.MatchString(name)
+func isFolder(kind func() *regexp.Regexp, name string) bool {
+	return kind().MatchString(name) && !notJunk.MatchString(name)
 }
 
 func isJunkFolder(name string) bool { return isFolder(junkFolder, name) || isFolder(trashFolder, name) }
@@ -70,7 +72,7 @@ type Filing struct{ Junk, Sent, Discarded bool }
 // FilingOf takes a message that is flagged as deleted for discarded too.
 func FilingOf(m mailbox.Message) Filing {
 	labels := m.Labels()
-	in := func(kind *regexp.Regexp) bool {
+	in := func(kind func() *regexp.Regexp) bool {
 		return slices.ContainsFunc(labels, func(name string) bool { return isFolder(kind, name) })
 	}
 	return Filing{Junk: in(junkFolder), Sent: in(sentFolder), Discarded: m.Deleted() || in(trashFolder)}
