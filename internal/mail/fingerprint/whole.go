@@ -110,10 +110,22 @@ func (t targets) addPage(p *page) {
 
 func (t targets) addText(text string) {
 	for token := range strings.FieldsSeq(text) {
+		if isLetters(token) {
+			continue
+		}
 		if token = strings.Trim(token, `.,;:!?"'<>()[]`); mayLead(token) && !t.isRecipient(token) {
 			t.add(token)
 		}
 	}
+}
+
+func isLetters(token string) bool {
+	for i := range len(token) {
+		if !isASCIILetter(token[i]) {
+			return false
+		}
+	}
+	return true
 }
 
 // addReplyAddresses leaves out the author's, to which answers would go anyway.
@@ -139,7 +151,7 @@ func (t targets) isRecipient(token string) bool {
 func mayLead(token string) bool {
 	var last rune
 	for _, r := range token {
-		if r == '@' || last == ':' && (r == '/' || r == '\\') || strings.ContainsRune(".。．｡", last) && unicode.IsLetter(r) {
+		if r == '@' || last == ':' && (r == '/' || r == '\\') || (last == '.' || last == '。' || last == '．' || last == '｡') && unicode.IsLetter(r) {
 			return true
 		}
 		last = r

@@ -146,7 +146,13 @@ func (t *text) addNoise(noise int) {
 
 // write reads on in UTF-8. It folds accented, styled and full-width letters to plain ones.
 func (t *text) write(b []byte) {
-	for len(b) > 0 && !t.full() {
+	for afterSpace := false; len(b) > 0 && !t.full(); {
+		if afterSpace && t.armourLeft == 0 {
+			if size := t.writePlain(b); size > 0 {
+				b = b[size:]
+				continue
+			}
+		}
 		whole, size := utf8.DecodeRune(b)
 		if whole >= '、' && strings.ContainsRune("，。、；！？（）「」【】", whole) || len(t.phrase) >= maxPhraseRunes {
 			t.endPhrase()
@@ -159,7 +165,7 @@ func (t *text) write(b []byte) {
 			plain = b[:size]
 		}
 		for _, r := range string(plain) {
-			if unicode.IsSpace(r) {
+			if afterSpace = unicode.IsSpace(r); afterSpace {
 				t.keep(' ')
 				t.endToken()
 				continue
@@ -360,10 +366,14 @@ func (k *token) add(r rune) {
 func (k *token) addLetter(r rune) {
 	k.letters = utf8.AppendRune(k.letters, r)
 	k.letterCount++
-	if k.consonants++; r > 'z' || strings.ContainsRune("aeiouy", r) {
+	if k.consonants++; r > 'z' || isVowel(byte(r)) {
 		k.consonants = 0
 	}
 	k.ignored = k.ignored || k.consonants >= gibberishConsonants
+}
+
+func isVowel(c byte) bool {
+	return c == 'a' || c == 'e' || c == 'i' || c == 'o' || c == 'u' || c == 'y'
 }
 
 func (t *text) endToken() {
