@@ -173,6 +173,20 @@ func TestAPartnerIsToldOnlyOfWhatItHasNotAnnounced(t *testing.T) {
 	})
 }
 
+func TestAGuestIsToldWithoutWaitingForAHeartbeat(t *testing.T) {
+	m, news := newMesh(gossip.Updates, 2), thing(0)
+	host, guest := m.nodes[0], m.nodes[1]
+	guest.Follow(0)
+	for _, summary := range guest.Tick(params.Heartbeat, roundTrip) {
+		host.Handle(params.Heartbeat, params.FirstGuest, summary)
+	}
+	host.add(news)
+	told := host.Tell(news.Period, nil)
+	if len(told) != 1 || told[0].To != params.FirstGuest || told[0].Lazy || !slices.Contains(gossip.IDs(told[0]), nameOf(news)) {
+		t.Errorf("it sends %+v", told)
+	}
+}
+
 func TestNeverLevelWhileLackingWhatThePartnerHadAtFirst(t *testing.T) {
 	forEachTopic(t, func(t *testing.T, topic gossip.Topic) {
 		for _, withholds := range []bool{false, true} {

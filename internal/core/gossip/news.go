@@ -47,8 +47,14 @@ func (s *Set) takeAnnouncement(now time.Duration, from roster.ID, m wire.Message
 	}
 }
 
-// Tell announces a period's latest things to some partners, in their next frames.
+// Tell announces a period's latest things to some partners, in their next frames, and to all guests at once: nothing is pushed to those.
 func (s *Set) Tell(period wire.Period, peers []roster.ID) []wire.Message {
+	peers = slices.Clip(peers)
+	for _, p := range s.partners.Values {
+		if p.following && p.peer >= params.FirstGuest {
+			peers = append(peers, p.peer)
+		}
+	}
 	out, latest := make([]wire.Message, 0, len(peers)), s.shelves[period].latest()
 	for _, peer := range peers {
 		out = s.tell(out, period, latest, peer)
@@ -87,6 +93,6 @@ func (s *Set) tell(out []wire.Message, period wire.Period, some []news, peer ros
 		return out
 	}
 	m := Names(wire.Announce, s.topic, period, ids)
-	m.Lazy = true
+	m.Lazy = peer < params.FirstGuest
 	return append(out, m.For(peer))
 }
