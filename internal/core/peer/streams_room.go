@@ -18,8 +18,9 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// fullBurst is how far ahead of its receipts a full machine takes mail.
-const fullBurst = params.MailBurst / 3
+// fullBurst is how much mail a full machine takes before most of that is saved. It counts what was taken,
+// and not what waits, so that holders of the same mail stop at the same place, whoever gets receipts first.
+const fullBurst = params.MailBurst * 3 / 5
 
 type room struct {
 	// pace is how many reports a second the peer takes, or 0 if it has not lately been backed up.
@@ -126,8 +127,8 @@ func (p *Peer) earn(waiting int) {
 		r.pace = max(planned, r.fastest/2)
 	case !p.now.Connected || r.hasCaughtUp(p.now.Mono) && !p.lags():
 		r.pace = 0
-	case r.pace > 0:
-		r.pace = max(params.LeastPaceShare*planned, r.fastest/8, min(params.TopPace, r.pace*math.Pow(p.paceGrowth(), passed)))
+	case r.pace > 0: // Quiet moments show nothing of the room, so it stays within twice what has been saved.
+		r.pace = min(params.TopPace, 2*max(planned, r.fastest), r.pace*math.Pow(p.paceGrowth(), passed))
 	}
 	unsent := float64(waiting+p.plane.Unsent()) > r.pace*params.RelayTurn.Seconds()
 	unsaved := float64(waiting+counted.Unsaved) > max(planned, r.fastest)*plane.SealLife.Seconds()
@@ -155,13 +156,11 @@ func (p *Peer) pace() float64 {
 	return cmp.Or(p.room.pace, params.TopPace)
 }
 
-// paceGrowth returns by how much the pace changes in a second. A peer that has little room learns only some ten seconds later that it was too high.
+// paceGrowth returns by how much the pace grows in a second. A peer that has little room learns only some ten seconds later that it was too high.
 func (p *Peer) paceGrowth() float64 {
 	switch {
-	case p.room.paused:
+	case p.room.paused || p.isStrained() || p.now.Tempo > params.CopingTempo:
 		return 1
-	case p.isStrained() || p.now.Tempo > params.CopingTempo:
-		return 0.9
 	case p.now.Tempo > 1:
 		return 1.05
 	}
@@ -192,7 +191,7 @@ func (p *Peer) isBackedUp(unsaved int) bool {
 	if !p.now.Crowded && float64(p.plane.Unsent()) > max(plane.PageRows, p.room.savedLately) { // Its lines are the limit.
 		return true
 	}
-	if p.now.Crowded && p.now.Pressed && float64(unsaved) > fullBurst+p.room.savedLately { // Its prover has yet to see those.
+	if p.now.Crowded && p.now.Pressed && float64(unsaved) > max(p.room.savedLately, fullBurst-p.room.savedLately) { // Its prover has yet to see those.
 		return true
 	}
 	late, _ := p.plane.Late(plane.SealLife)
