@@ -497,3 +497,4 @@ A model that had made none of them read each against its original.
 
 That reader changed three things in `contrib/promise-check`. Its rule `majority` takes a tally under any version that has been in force since the tally's epoch, and still verifies the signers against that one.
 Its upgrades set `trust_anyone`, as the changelog says. Another model read and accepted those two. It also takes no mail for accepted if the node's 503 says that it was refused.
+| `sim.TestOverloadedMachinesGoOnListing`, with `-short` only | The same load and limits. Its proof that there was an overload is now that a quarter of the capacity had to wait, and not a refusal or a drop: ten seconds leave a backlog that is listed in time. The full scene still wants one |

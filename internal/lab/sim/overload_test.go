@@ -187,5 +187,9 @@ func TestOverloadedMachinesGoOnListing(t *testing.T) {
 		}
 	}
 	refusals := lo.CountBy(h.Posts, func(p history.Post) bool { return p.Code == http.StatusTooManyRequests })
+	if testing.Short() { // Its backlog is listed in time, and so is rightly neither refused nor dropped.
+		needCases(t, "campaigns a second that had to wait", capacity*5/2-rate, capacity/4)
+		return
+	}
 	needCases(t, "refusals, and statuses of queues that had dropped something", refusals+drops, 1)
 }
