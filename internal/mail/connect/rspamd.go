@@ -36,13 +36,19 @@ type FileChange struct {
 
 func (r Rspamd) recipePath() string { return filepath.Join(string(r), "local.d", "tallyfold.lua") }
 
-func (r Rspamd) loaderPath() string { return filepath.Join(string(r), "rspamd.local.lua") }
+// loaderPath keeps to the older place if the site uses that, since Rspamd reads only the first that it finds.
+func (r Rspamd) loaderPath() string {
+	usual, older := filepath.Join(string(r), "rspamd.local.lua"), filepath.Join(string(r), "lua", "rspamd.local.lua")
+	return lo.Ternary(!exists(usual) && exists(older), older, usual)
+}
 
-// HasRecipe says whether that has been put in the folder.
-func (r Rspamd) HasRecipe() bool {
-	_, err := os.Stat(r.recipePath())
+func exists(path string) bool {
+	_, err := os.Stat(path)
 	return err == nil
 }
+
+// HasRecipe says whether that has been put in the folder.
+func (r Rspamd) HasRecipe() bool { return exists(r.recipePath()) }
 
 var (
 	loaderLine = regexp.MustCompile(`(?m)^[ \t]*dofile\(.*/tallyfold\.lua["']\)[ \t\r]*(\n|$)`)
