@@ -22,12 +22,12 @@ type Copy struct {
 	Words     string    `json:"words,omitempty" doc:"Its copy key, if it is signed or personal, so that only reports of spam can mark it. Otherwise that is the first of its keys."`
 	ScoredBy  string    `json:"scored_by,omitempty" doc:"The key that gave it a score, if any did."`
 	Local     bool      `json:"local,omitempty" doc:"That score rested on this site's own evidence."`
-	Now       string    `json:"now,omitempty" enum:"spam,not_spam" doc:"If the query asks for it, whether reports now make it spam. It is absent if the node cannot tell, or if those that did may only have lapsed."`
+	Now       string    `json:"now,omitempty" enum:"spam,not_spam" doc:"If the query asks for it, spam if reports now make it so, and not_spam if it is exempt, or this site's reports of it were withdrawn. Otherwise it is absent."`
 	Exempt    bool      `json:"exempt,omitempty" doc:"It is now cleared, or allowed by a fingerprint, so no listing would mark it."`
 	WasExempt bool      `json:"was_exempt,omitempty" doc:"It is not exempt now, but an earlier answer said so of a copy with its words."`
 }
 
-// NotSpam is what a [Copy] is Now, unless it is [Spam].
+// NotSpam is what a [Copy] is Now, if somebody has undone its reports.
 const NotSpam = "not_spam"
 
 // Noted returns when the node learnt of it.

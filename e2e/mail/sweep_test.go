@@ -28,18 +28,23 @@ type store struct {
 }
 
 func startStore(t *testing.T, r *relay, nodeDir, scanPort string) store {
-	dir, address := openDir(t), freeAddress(t)
-	host, port, _ := strings.Cut(address, ":")
-	installContrib(t, "dovecot/*", dir, "/etc/dovecot/tallyfold", dir, contribScanPort, scanPort)
-	must(t, os.Chmod(dir+"/report-spam", 0o755))
 	var users string
 	for _, name := range readers {
 		home := r.dir + "/data/inbox/" + name
 		users += name + "::65534:65534::" + home + "\n"
 		must(t, errors.Join(os.Mkdir(home, 0o755), os.Chown(home, 65534, 65534)))
 	}
+	return startStoreOf(t, r, nodeDir, scanPort, "maildir:~", users)
+}
+
+// startStoreOf takes the place of each user's mail, and the lines of a passwd-file.
+func startStoreOf(t *testing.T, r *relay, nodeDir, scanPort, location, users string) store {
+	dir, address := openDir(t), freeAddress(t)
+	host, port, _ := strings.Cut(address, ":")
+	installContrib(t, "dovecot/*", dir, "/etc/dovecot/tallyfold", dir, contribScanPort, scanPort)
+	must(t, os.Chmod(dir+"/report-spam", 0o755))
 	config := putFile(t, dir, "dovecot.conf", strings.NewReplacer(
-		"maildir:$DIR/home/Maildir", "maildir:~",
+		"maildir:$DIR/home/Maildir", location+"\nauth_username_chars =\nmbox_write_locks = fcntl",
 		"driver = static\n  args = uid=65534 gid=65534 home=$DIR/home", "driver = passwd-file\n  args = "+putFile(t, dir, "users", users),
 		"$DIR", dir, "$HOST", host, "$PORT", port).Replace(dovecotSite))
 	if output, err := run(t, "", "sievec", "-c", config, dir); err != nil {

@@ -4,8 +4,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
+	"os"
 	"os/exec"
 	"strings"
+	"syscall"
 
 	"github.com/samber/lo"
 	"github.com/spf13/cobra"
@@ -45,6 +48,12 @@ Run it each minute, on the node's machine, as a user who may run doveadm. It pri
 		if err != nil {
 			return err
 		}
+		if !s.DryRun {
+			if s.Dovecot.Lock, err = lockSweeps(a.api.address); err != nil {
+				return err
+			}
+			defer s.Dovecot.Lock.Close()
+		}
 		if standing, err := node.Status(cmd.Context()); err == nil && standing.Stale {
 			cmd.PrintErrln("The node is stale, so some moves may wait for a later sweep; `tallyfold status` says why.")
 		}
@@ -63,4 +72,17 @@ Run it each minute, on the node's machine, as a user who may run doveadm. It pri
 		return s.Run(cmd.Context(), copies)
 	}
 	return cmd
+}
+
+// lockSweeps takes a name in Linux's abstract namespace, which needs no folder, and is free again once the file is closed.
+func lockSweeps(api string) (*os.File, error) {
+	name, err := net.ListenUnix("unix", &net.UnixAddr{Name: "@tallyfold-sweep-" + api})
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return nil, errors.New("another sweep is running; give this again once that has ended")
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer name.Close()
+	return name.File()
 }

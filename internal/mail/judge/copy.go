@@ -73,8 +73,10 @@ func (j *Judge) Now(n Network, c client.Copy, now time.Time) string {
 		return client.Spam
 	case f.Status == client.Stale:
 		return ""
-	case c.Status == client.Spam && !c.Local: // A listing that is older than the copy can lapse before that is forgotten.
+	case c.Status == client.Spam && !c.Local: // The network's reports marked it, and those are never withdrawn.
 		return ""
+	case j.Site != nil && slices.ContainsFunc(keys, j.Site.Reports.Withdrawn):
+		return client.NotSpam
 	}
-	return client.NotSpam
+	return "" // Reports that lapse, or are dropped for room, were not wrong.
 }

@@ -1,10 +1,12 @@
 package judge
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/onsite"
 )
 
 func TestACopyThatWaitedIsDatedWhenItCame(t *testing.T) {
@@ -26,10 +28,11 @@ func TestWhatReportsNowMakeOfACopy(t *testing.T) {
 			want string
 		}{
 			"it is reported":         {denounced(t, m, client.Popular), early, client.Spam},
-			"by liars alone, maybe":  {denounced(t, m, client.Reported), early, client.NotSpam},
-			"it is only bulk":        {listing(t, m, client.Popular), early, client.NotSpam},
+			"by liars alone, maybe":  {denounced(t, m, client.Reported), early, ""},
+			"it is only bulk":        {listing(t, m, client.Popular), early, ""},
 			"its words are cleared":  {clearedCopy{denounced(t, m, client.Popular), m.Keys[0].Fingerprint}, late, client.NotSpam},
 			"its listing has lapsed": {&eagerNetwork{}, late, ""},
+			"it lapsed, unseen":      {&eagerNetwork{}, early, ""},
 			"the node is stale":      {denounced(t, m, client.Stale), early, ""},
 		} {
 			if tc.c.Exempt = j.Exempt(tc.n, tc.c); j.Now(tc.n, tc.c, now) != tc.want {
@@ -37,4 +40,29 @@ func TestWhatReportsNowMakeOfACopy(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A sweep puts what is not spam back in the inbox.
+func TestOnlyAWithdrawalUndoesTheSitesReportOfACopy(t *testing.T) {
+	j, m, now, file := newJudge(t), message(campaigned, ""), time.Now(), filepath.Join(t.TempDir(), onsite.ReportsFile)
+	plan, spam := j.plans(m, now)
+	c := copyOf(m, plan, spam, client.Finding{Status: client.Spam, Score: spamScore, Fingerprint: "aa", Local: true}, now)
+	check := func(err error, after time.Duration, want string) {
+		t.Helper()
+		if err == nil {
+			j.Site, err = onsite.Open(file, onsite.Rules{})
+		}
+		if got := j.Now(Alone{}, c, now.Add(after)); err != nil || got != want {
+			t.Fatalf("after %v it is %q, want %q (%v)", after, got, want, err)
+		}
+	}
+	check(nil, 0, "")
+	report := client.SpamReport{Reporter: client.Reporter{By: client.ByOperator}, Message: m}
+	_, keys := j.Denounce(report, now)
+	check(j.NoteReport(report, keys, false, now), 0, client.Spam)
+	check(nil, onsite.ReportLife, "")
+	_, err := j.Withdraw(report.Reporter, &m, nil, now)
+	check(err, 0, client.NotSpam)
+	check(j.NoteReport(report, keys, false, now), 0, client.Spam)
+	check(nil, onsite.ReportLife, "")
 }

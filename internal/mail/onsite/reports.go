@@ -33,7 +33,7 @@ var tellingKinds = []string{client.Whole, client.Passage, client.File}
 type Report struct {
 	client.LocalReport
 	Keys []client.Match `json:"keys,omitempty"`
-	// Withdrawn ends an earlier one.
+	// Withdrawn ends an earlier one. It is kept too, so that a withdrawal can be told from a lapse.
 	Withdrawn bool `json:"withdrawn,omitempty"`
 }
 
@@ -45,7 +45,12 @@ type name struct {
 
 func (r *Report) name() name { return name{r.Reporter, r.Message} }
 
-func (r *Report) stands(now time.Time) bool { return now.Sub(r.At) < ReportLife }
+func (r *Report) stands(now time.Time) bool { return !r.Withdrawn && now.Sub(r.At) < ReportLife }
+
+// matters is true of a withdrawal for as long as the node may know a copy that its report has marked.
+func (r *Report) matters(now time.Time) bool {
+	return r.stands(now) || r.Withdrawn && now.Sub(r.At) < ReportLife+rememberedFor
+}
 
 // Reports is safe for concurrent use.
 type Reports struct {
@@ -80,9 +85,6 @@ func indexOf(reports []*Report) index {
 func (x index) apply(r *Report) {
 	if earlier := x.all[r.name()]; earlier != nil {
 		x.remove(earlier)
-	}
-	if r.Withdrawn {
-		return
 	}
 	x.all[r.name()] = r
 	for _, match := range r.Keys {
@@ -132,13 +134,20 @@ func (s *Reports) Withdraw(key []byte, fit func(client.LocalReport) bool, now ti
 	ended, lines := []client.LocalReport{}, []*Report(nil)
 	for _, r := range s.listingOf(key).reports {
 		if r.stands(now) && fit(r.LocalReport) {
-			ended, lines = append(ended, r.LocalReport), append(lines, &Report{LocalReport: r.LocalReport, Withdrawn: true})
+			ended, lines = append(ended, r.LocalReport), append(lines, &Report{LocalReport: r.LocalReport, Keys: r.Keys, Withdrawn: true})
 		}
 	}
 	if len(lines) == 0 && !s.file.unsure { // Otherwise it may be the file that has one, from a write that failed.
 		return ended, nil
 	}
 	return ended, s.commit(lines, now)
+}
+
+// Withdrawn says whether a report with a key has been.
+func (s *Reports) Withdrawn(key []byte) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.ContainsFunc(s.listingOf(key).reports, func(r *Report) bool { return r.Withdrawn })
 }
 
 func (s *Reports) commit(lines []*Report, now time.Time) error {
@@ -160,9 +169,11 @@ func (s *Reports) commit(lines []*Report, now time.Time) error {
 
 // rewrite leaves out what has been replaced, has lapsed, or finds no room.
 func (s *Reports) rewrite(now time.Time) error {
-	kept := lo.Filter(slices.Collect(maps.Values(s.all)), func(r *Report, _ int) bool { return r.stands(now) })
+	kept := lo.Filter(slices.Collect(maps.Values(s.all)), func(r *Report, _ int) bool { return r.matters(now) })
 	byAge := func(a, b *Report) int { return a.At.Compare(b.At) }
-	worth := func(r *Report) int { return lo.Ternary(r.By == client.ByTrap || r.By == client.ByFilter, 0, 1) }
+	worth := func(r *Report) int {
+		return lo.Ternary(r.Withdrawn || r.By == client.ByTrap || r.By == client.ByFilter, 0, 1)
+	}
 	slices.SortFunc(kept, func(a, b *Report) int { return cmp.Or(worth(a)-worth(b), byAge(a, b)) })
 	kept = kept[max(0, len(kept)-maxReports):]
 	slices.SortFunc(kept, byAge)

@@ -1,7 +1,8 @@
 // Package sweep moves the unread copies of reported spam from users' inboxes to Junk, and back once they are spam no longer.
 //
-// Promise: it only moves mail, and only between those two folders. It keeps no state but a keyword on each message
-// that it has moved, so it can be stopped at any point, and a message that its reader moves back stays there.
+// Promise: it only moves mail, and only between those two folders. It keeps no state but keywords on the messages,
+// so it can be stopped at any point, and a message that its reader fetches from Junk stays in the inbox.
+// Only one sweep may run at a time: two that move one message both copy it.
 package sweep
 
 import (
@@ -19,8 +20,10 @@ import (
 )
 
 const (
-	// Keyword is put on each message that is moved to Junk.
+	// Keyword is put on each message before it is moved to Junk, so that none is there that could not be brought back.
 	Keyword = "TallyfoldSwept"
+	// wasJunk is put on whatever has reached Junk, by a sweep or by a filter. In the inbox it shows a reader's choice.
+	wasJunk = "TallyfoldWasJunk"
 	inbox   = "INBOX"
 	// idRunes of a Message-ID are compared. The node keeps twice as many.
 	idRunes = 100
@@ -71,78 +74,108 @@ func (d deliveries) of(m stored) (c client.Copy) {
 // Run makes the moves that the node's copies call for. If it fails for one user, it goes on to the next.
 func (s Sweeper) Run(ctx context.Context, copies []client.Copy) error {
 	known := deliveries(lo.KeyBy(copies, func(c client.Copy) identity { return identityOf(c.QueueID, c.MessageID) }))
-	// The node forgets a copy after a week.
-	untouched := []string{"mailbox", inbox, "unseen", "unflagged", "unanswered", "undeleted", "unkeyword", Keyword, "savedsince", "8d"}
-	swept := []string{"mailbox", s.Junk, "undeleted", "keyword", Keyword, "savedsince", "8d"}
+	week := []string{"savedsince", "8d"} // The node then forgets a copy.
 	return errors.Join(
-		s.moveAll(ctx, known, client.NotSpam, swept, inbox, s.bringBack),
-		s.moveAll(ctx, known, client.Spam, untouched, s.Junk, s.putAway),
+		s.noteJunk(ctx, known, slices.Concat(s.newInJunk(), week)),
+		s.moveAll(ctx, known, client.NotSpam, slices.Concat([]string{"mailbox", s.Junk}, swept, week), inbox, s.bringBack),
+		s.moveAll(ctx, known, client.Spam, slices.Concat([]string{"mailbox", inbox}, untouched, week), s.Junk, s.putAway),
+		ctx.Err(),
 	)
 }
 
-// mover moves some of one user's messages, if they still fit a query.
-type mover func(ctx context.Context, user string, messages []stored, query []string) error
+// The messages that may be moved from the inbox, and from Junk.
+var (
+	untouched = []string{"unseen", "unflagged", "unanswered", "undeleted", "unkeyword", wasJunk}
+	swept     = []string{"undeleted", "keyword", Keyword}
+)
+
+func (s Sweeper) newInJunk() []string { return []string{"mailbox", s.Junk, "unkeyword", wasJunk} }
+
+// noteJunk marks the copies that a filter or a reader has put there, since they may be reported later.
+func (s Sweeper) noteJunk(ctx context.Context, known deliveries, query []string) error {
+	if s.DryRun {
+		return nil
+	}
+	found, err := s.Dovecot.search(ctx, query...)
+	found = lo.Filter(found, func(m stored, _ int) bool { return known.of(m).QueueID != "" })
+	return errors.Join(err, inBatches(ctx, found, func(ctx context.Context, user string, messages []stored) error {
+		return s.Dovecot.flag(ctx, "add", user, wasJunk, only(messages))
+	}))
+}
+
+// action changes some messages of one folder.
+type action func(ctx context.Context, user string, messages []stored) error
 
 // moveAll moves the messages that fit a query, and of which the node now says so.
-func (s Sweeper) moveAll(ctx context.Context, known deliveries, now string, query []string, to string, move mover) error {
+func (s Sweeper) moveAll(ctx context.Context, known deliveries, now string, query []string, to string, move action) error {
 	found, err := s.Dovecot.search(ctx, query...)
 	found = lo.Filter(found, func(m stored, _ int) bool { return known.of(m).Now == now })
-	found = lo.UniqBy(found, func(m stored) [2]string { return [2]string{m.User, m.UID} }) // Two patterns may name one user.
-	var movers errgroup.Group
 	var telling sync.Mutex
-	movers.SetLimit(usersAtOnce)
-	for _, ofOne := range lo.PartitionBy(found, func(m stored) string { return m.User }) {
-		movers.Go(func() error {
+	return errors.Join(err, inBatches(ctx, found, func(ctx context.Context, user string, messages []stored) error {
+		if !s.DryRun {
+			if err := move(ctx, user, messages); err != nil {
+				return err
+			}
+		}
+		telling.Lock()
+		defer telling.Unlock()
+		for _, m := range messages {
+			s.Tell(Move{user, to, known.of(m).Delivery})
+		}
+		return nil
+	}))
+}
+
+// inBatches finishes those in hand once ctx is done, since a doveadm that is killed may leave a message in both folders.
+func inBatches(ctx context.Context, found []stored, act action) error {
+	found = lo.UniqBy(found, func(m stored) [2]string { return [2]string{m.Folder, m.UID} }) // Two patterns may name one user, and two users share an inbox.
+	folders := lo.PartitionBy(found, func(m stored) string { return m.Folder })
+	failures := make([]error, len(folders))
+	var actors errgroup.Group
+	actors.SetLimit(usersAtOnce)
+	for i, ofOne := range folders {
+		actors.Go(func() error {
 			for some := range slices.Chunk(ofOne, messagesAtOnce) {
-				var failed error
-				if !s.DryRun {
-					failed = move(ctx, some[0].User, some, query)
+				if ctx.Err() == nil {
+					failures[i] = errors.Join(failures[i], act(context.WithoutCancel(ctx), some[0].User, some))
 				}
-				telling.Lock()
-				err = errors.Join(err, failed)
-				for _, m := range lo.Ternary(failed == nil, some, nil) {
-					s.Tell(Move{m.User, to, known.of(m).Delivery})
-				}
-				telling.Unlock()
 			}
 			return nil
 		})
 	}
-	_ = movers.Wait() // Every failure is in err.
-	return err
+	_ = actors.Wait() // None fails.
+	return errors.Join(failures...)
 }
 
-func uidsOf(messages []stored) []string {
-	return []string{"uid", strings.Join(lo.Map(messages, func(m stored, _ int) string { return m.UID }), ",")}
+// only names its folder by an id, since doveadm takes a * in a user's name for a wildcard.
+func only(messages []stored) []string {
+	uids := lo.Map(messages, func(m stored, _ int) string { return m.UID })
+	return []string{"mailbox-guid", messages[0].Folder, "uid", strings.Join(uids, ",")}
 }
 
-// putAway marks a message first, so that none is in Junk that could not be brought back.
-func (s Sweeper) putAway(ctx context.Context, user string, messages []stored, query []string) error {
+func (s Sweeper) putAway(ctx context.Context, user string, messages []stored) error {
 	if err := s.Dovecot.ensure(ctx, user, s.Junk); err != nil {
 		return err
 	}
-	_, err := s.Dovecot.run(ctx, slices.Concat([]string{"flags", "add", "-u", user, Keyword}, query, uidsOf(messages))...)
-	marked := slices.Concat([]string{"mailbox", inbox, "keyword", Keyword}, uidsOf(messages))
-	if err == nil {
-		_, err = s.Dovecot.run(ctx, slices.Concat([]string{"move", "-u", user, s.Junk}, marked)...)
-	}
-	if err != nil { // The next sweep is to try again.
-		_, unmarked := s.Dovecot.run(context.WithoutCancel(ctx), slices.Concat([]string{"flags", "remove", "-u", user, Keyword}, marked)...)
-		return errors.Join(err, unmarked)
-	}
-	return nil
-}
-
-// bringBack takes the keyword off last, for the same reason. A move gives a message another UID.
-func (s Sweeper) bringBack(ctx context.Context, user string, messages []stored, query []string) error {
-	if _, err := s.Dovecot.run(ctx, slices.Concat([]string{"move", "-u", user, inbox}, query, uidsOf(messages))...); err != nil {
+	unread := slices.Concat(only(messages), untouched)
+	if err := s.Dovecot.flag(ctx, "add", user, Keyword, unread); err != nil {
 		return err
 	}
-	args := []string{"flags", "remove", "-u", user, Keyword, "mailbox", inbox, "keyword", Keyword, "("}
-	for _, m := range messages {
-		args = append(args, "guid", m.GUID, "or")
+	if err := s.Dovecot.move(ctx, user, s.Junk, slices.Concat(unread, swept)); err != nil {
+		return err
 	}
-	args[len(args)-1] = ")"
-	_, err := s.Dovecot.run(ctx, args...)
-	return err
+	return s.Dovecot.flag(ctx, "add", user, wasJunk, slices.Concat(s.newInJunk(), swept))
+}
+
+// bringBack takes the keywords off last. A move gives a message another UID.
+func (s Sweeper) bringBack(ctx context.Context, user string, messages []stored) error {
+	if err := s.Dovecot.move(ctx, user, inbox, slices.Concat(only(messages), swept)); err != nil {
+		return err
+	}
+	query := []string{"mailbox", inbox, "keyword", Keyword, "("}
+	for _, m := range messages {
+		query = append(query, "guid", m.GUID, "or")
+	}
+	query[len(query)-1] = ")"
+	return s.Dovecot.flag(ctx, "remove", user, Keyword+" "+wasJunk, query)
 }
