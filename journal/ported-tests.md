@@ -466,6 +466,8 @@ The milter's two refusing cases had a server that it had not met at 546f15f5 too
 | `judge.TestMarksAreFewAndSafeToShow` | It reads the latest hundred marks from the history on disk, since the list in memory is gone | Yes: the same assertions |
 | `cli.TestAFollowerCanJoin`, `TestARunningFollowerBecomesTheMemberThatJoined` | Their shared body also serves a node that was alone | Yes: their steps are unchanged |
 | `scan`'s tests of spam reports | They pass a reporter | Yes: only the call differs |
+| `judge.TestWhatReportsNowMakeOfACopy` | Two copies that are not spam were `not_spam`, and now have no word, since that word has a sweep bring mail back | Not yet read. Both must still not be `spam`, and a new test wants `not_spam` after a withdrawal |
+| `mail.TestATrapAJunkFolder…`, and others with a trap | Postfix tries deferred mail again after 3 s, not 1. In whole seconds, 1 s can be at once: the queue file was then still locked ("skipped, still being delivered"), and Postfix put it off beyond the test's patience | Not yet read. No assertion or deadline has changed |
 
 ## For the pace of refused mail
 

@@ -47,7 +47,7 @@ func withTrap(t *testing.T, o relayOptions, program, scanPort string) relayOptio
 	alias := regexp.MustCompile(`'trap: (.*)'`).FindStringSubmatch(string(guide))[1]
 	alias = strings.NewReplacer("/usr/bin/tallyfold", program, contribScanPort, scanPort).Replace(alias)
 	o.settings += "transport_maps = inline:{trap@$DOMAIN=local}\nalias_maps = texthash:" + putFile(t, openDir(t), "aliases", "trap "+alias+"\n") +
-		"\nqueue_run_delay = 1s\nminimal_backoff_time = 1s\nmaximal_backoff_time = 1s\n"
+		"\nqueue_run_delay = 1s\nminimal_backoff_time = 3s\nmaximal_backoff_time = 3s\n" // After 1 s it may be due at once, while still locked, and Postfix then puts it off for minutes.
 	o.services = append(o.services, []string{"-M", "local/unix=local unix - n n - - local"})
 	return o
 }
