@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -30,12 +31,18 @@ The message is counted, and really delivered: to the postmaster, or to --to.`,
 		}
 		_, err = ask(cmd, a, func(ctx context.Context, node *client.Client) ([]explanation, error) {
 			all, err := explainQueueID(ctx, node, id)
+			if errors.Is(err, errUnknownID) {
+				return nil, errors.New("the node has no record of it: either it has nothing to be counted by, or Postfix is not connected, which `tallyfold doctor` shows")
+			}
 			if err != nil {
-				return nil, fmt.Errorf("it is queued as %s, but: %w", id, err)
+				return nil, err
 			}
 			return all, addEvidence(ctx, node, all, nodeFlags(cmd))
 		}, showExplanations)
-		return err
+		if err != nil {
+			return fmt.Errorf("it is queued as %s, but %w", id, err)
+		}
+		return nil
 	}
 	return cmd
 }

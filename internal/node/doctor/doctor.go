@@ -8,8 +8,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -127,27 +130,35 @@ func (p *patient) examine(ctx context.Context) (findings []Finding) {
 	return findings
 }
 
+// unusable does not blame a file that is only kept from whoever asks.
+func unusable(fix string, err error) Finding {
+	if errors.Is(err, fs.ErrPermission) {
+		fix = "give doctor with sudo, or as the node's user, who must be able to read that"
+	}
+	return failure(fix, "%v", err)
+}
+
 func (p *patient) checkSettings() Finding {
 	var err error
 	if p.config, err = home.ReadConfig(p.dir); err != nil {
-		return failure("put that right, and run doctor again", "%v", err)
+		return unusable("put that right, and run doctor again", err)
 	}
 	gate, err := p.config.Gate(p.dir)
 	if err != nil {
-		return failure("make the token, or empty api_token_file in node.toml", "%v", err)
+		return unusable("make the token, or empty api_token_file in node.toml", err)
 	}
 	p.token = gate.Token
 	if err := home.CheckSettings(p.dir); err != nil {
-		return failure("put that right; a running node keeps to its old settings, but none will start", "%v", err)
+		return unusable("put that right; a running node keeps to its old settings, but none will start", err)
 	}
 	if p.allowed, err = allow.Open(filepath.Join(p.dir, allow.FileName), slog.New(slog.DiscardHandler)); err != nil {
-		return failure("put that right; a running node keeps to the last good list, but none will start", "%v", err)
+		return unusable("put that right; a running node keeps to the last good list, but none will start", err)
 	}
 	if _, err := known.Open(filepath.Join(p.dir, known.FileName)); err != nil {
-		return failure("put that right, or remove the file and seed it again", "%v", err)
+		return unusable("put that right, or remove the file and seed it again", err)
 	}
 	if _, err := onsite.Open(filepath.Join(p.dir, onsite.ReportsFile), p.config.Local); err != nil {
-		return failure("put that right, or the node will not start", "%v", err)
+		return unusable("put that right, or the node will not start", err)
 	}
 	return good("node.toml is in order")
 }
@@ -188,11 +199,19 @@ func (p *patient) wantsToken() bool {
 	return ok && refusal.Code == http.StatusUnauthorized
 }
 
+// hangs reports whether the API's port took the call, and gave no answer.
+func (p *patient) hangs() bool {
+	failed, ok := errors.AsType[*net.OpError](p.refusal)
+	return os.IsTimeout(p.refusal) && !(ok && failed.Op == "dial")
+}
+
 func (p *patient) checkNode() Finding {
 	const fix = "see to the other findings; if there are none, wait a minute, and ask other operators whether their nodes are current"
 	switch s := p.status; {
 	case p.wantsToken():
 		return doubt("restart the node, which has not read the present token", "it runs, but does not let doctor in")
+	case p.hangs():
+		return failure("see whether it is stopped, or its disk hangs; then systemctl restart tallyfold", "something listens at %s, but gives no answer", p.config.LocalAPI())
 	case s == nil:
 		return doubt("systemctl start tallyfold, or tallyfold run --dir "+p.dir, "it is not running, so some checks could not be made")
 	case s.Alone:

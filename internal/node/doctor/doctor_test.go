@@ -151,6 +151,13 @@ var ailments = []struct {
 		w.settings.DNS.Listen = other.LocalAddr().String()
 		w.configure()
 	}, "FAIL ports", "change dns.listen"},
+	{"a node that hangs", nil, func(w *ward) {
+		silent, err := net.Listen("tcp", "127.0.0.1:0")
+		w.must(err)
+		w.Cleanup(func() { silent.Close() })
+		w.settings.API = silent.Addr().String()
+		w.configure()
+	}, "FAIL node something listens", "restart"},
 	{"bad allow list", nil, func(w *ward) { w.write("allow.txt", "? ? ?") }, "FAIL settings", "none will start"},
 	{"damaged formats", nil, func(w *ward) { w.write("formats.json", "{") }, "FAIL disk", "will not start"},
 	{"an idle allow entry", nil, func(w *ward) { w.write("allow.txt", "signer d=a.example") }, "FAIL allow allow.txt: line 1", "are in force"},
@@ -274,5 +281,11 @@ func TestAMountedDisksOwnFolderIsNoFault(t *testing.T) {
 	}
 	if path := unreadable(dir); path != "" {
 		t.Errorf("it blames %s", path)
+	}
+}
+
+func TestAFileThatIsKeptFromTheAskerIsNotCalledDamaged(t *testing.T) {
+	if f := unusable("remove it", &fs.PathError{Op: "open", Path: "reports.v1", Err: fs.ErrPermission}); !strings.Contains(f.Fix, "sudo") {
+		t.Errorf("%+v", f)
 	}
 }

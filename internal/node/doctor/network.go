@@ -63,7 +63,7 @@ func (p *patient) checkPorts(ctx context.Context) Finding {
 // mayHold is true of every port if a node is running, but has not named its own.
 func (p *patient) mayHold(port home.Port) bool {
 	if p.status == nil {
-		return p.wantsToken()
+		return p.wantsToken() || p.hangs()
 	}
 	return len(p.status.Ports) == 0 || slices.Contains(p.status.Ports, port.Name())
 }
