@@ -40,7 +40,7 @@ type Message struct {
 	Mailer       Hex      `json:"mailer,omitempty" doc:"Eight bytes that stand for the shape of its header."`
 	Answers      Hex      `json:"answers,omitempty" doc:"Eight bytes that stand for the Message-ID that it answers."`
 	ByList       bool     `json:"by_list,omitempty" doc:"Its header says that a mailing list has passed it on, so its network and mailer are not its author's."`
-	Tailored     bool     `json:"tailored,omitempty" doc:"It is spared only for its text, and is not automatic mail. Reports can make it spam, but never have it refused."`
+	Tailored     bool     `json:"tailored,omitempty" doc:"It is spared only for its text, and is neither automatic mail nor a login code. Reports can make it spam, but never have it refused."`
 	Spared       bool     `json:"spared,omitempty" doc:"It may be one person's mail, as a bounce or a code is. Its keys are not reported, and only hint."`
 	Reply        bool     `json:"reply,omitempty" doc:"It names a message that it answers, and is not automatic. Its traits are learnt as stock, and not looked up."`
 	From         string   `json:"from,omitempty" doc:"The address of the author, if there is exactly one."`

@@ -21,6 +21,14 @@ Reports caught 1.7 and 1.3 times what Rspamd's fuzzy hashes do, where the aim wa
 
 **It gains little on these collections:** 0.7 and 5.9 of spam scores 4, since most of it changes its words. What it costs is not in them: no collection has modern codes or newsletters.
 
+## Login codes
+
+Two users who junk a code that they did not ask for got the next reader's code marked, and swept to Junk. Mail that opens with a code now counts as automatic, so reports make it only `suspect`.
+It opens so if one of the first thirty words of its subject and text is a number of four to eight digits, near one of the cues for codes that there were already. That gives a spammer nothing new: an `Auto-Submitted` field did the same.
+
+The rule was not tuned on any collection. It takes in 0 of the 1,896 spams of 2002, 21 of the 7,166 modern ones, and 0 of the 3,529 on five other lists. Those also lose the keys of their origin, so the published catch of modern spam may be up to 0.6 points high; it was not measured again.
+Codes with letters, codes with no cue, and links that log in can still be marked.
+
 ## The network and the mailer
 
 An earlier trial in Python chose the two keys. It had all spam reported, a week's window, and the stock as a guard.

@@ -81,7 +81,7 @@ func Read(raw []byte) Sketch {
 	written := b.written()
 	personal := b.isPersonal(written)
 	s := Sketch{Spared: b.spared(written, personal), copies: b.copies(), traits: b.traits(), sources: b.sources}
-	s.automatic, s.byList = s.Spared == sparedAsAutomatic, isByList(b.header)
+	s.automatic, s.byList = s.Spared == sparedAsAutomatic || personal && b.opensWithCode(written), isByList(b.header)
 	s.mailer, s.answers = b.mailer(), MessageID(field(b.header, "In-Reply-To"))
 	s.outline = outlineOf(s.copies, s.traits)
 	s.whole, s.template, s.bare = b.whole(s, personal)

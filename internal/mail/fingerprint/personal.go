@@ -12,6 +12,9 @@ import (
 // maxNumbers of a message are looked at, and cueWords on either side of each.
 const maxNumbers, cueWords = 64, 12
 
+// openingWords are a subject, a greeting and a sentence.
+const openingWords = 30
+
 var (
 	year   = regexp.MustCompile(`\b20[0-4]\d\b`)
 	amount = regexp.MustCompile(`\d[.,]\d{2,3}\b|\p{Sc}\d`)
@@ -21,6 +24,8 @@ var (
 	longCode   = regexp.MustCompile(`^\p{Nd}{6,8}$`)
 	reference  = regexp.MustCompile(`^[A-Z\p{Nd}][A-Z\p{Nd}.,:-]{3,23}$`)
 	advertised = regexp.MustCompile(`(\d00([.,]00)?|[.,]9[59]|^20[0-4]\d)$`)
+	// loginCode is no part of a longer word, a sum or a telephone number.
+	loginCode = regexp.MustCompile(`(^|[^!-~]|[:(])\d{4,8}[.,!)]?($|[^!-~])`)
 	// label is as in "code:4938".
 	label = regexp.MustCompile(`^\pL+:`)
 	// secretRun is long enough to hold what nobody could guess.
@@ -42,6 +47,13 @@ func (b *body) isPersonal(written string) bool {
 	return slices.ContainsFunc(numbers, func(at int) bool { return hasOwnNumber(fields[at], at < briefWords) }) ||
 		isCued(fields, numbers, serial, serialCues) || isCued(fields, numbers, amount, sumCues) ||
 		b.hasOwnLink()
+}
+
+// opensWithCode says that a message is there to bring a code: its subject or its first words have one, and call it so.
+func (b *body) opensWithCode(written string) bool {
+	fields := strings.Fields(folded(subject(b.header)) + " " + opening(written, sentencesBytes))
+	fields = withNumbersJoined(fields[:min(len(fields), openingWords)])
+	return isCued(fields, numbersAmong(fields), loginCode, codeCues)
 }
 
 // hasOwnNumber needs no language.

@@ -3,6 +3,7 @@ package judge
 import (
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -299,6 +300,23 @@ func TestAClearingCoversWhatEnoughOfItsAskersMeant(t *testing.T) {
 	} {
 		if f, _ := newJudge(t).Judge(askedBy{denounced(t, m, client.Popular), tc.requests}, m, time.Now()); f.Status != tc.want {
 			t.Errorf("case %d: got %+v, want %s", i, f, tc.want)
+		}
+	}
+}
+
+// People junk the codes that they did not ask for, and the next reader is waiting for theirs.
+func TestReportsOfALoginCodeOnlyHintAtTheNext(t *testing.T) {
+	for _, text := range []string{
+		"Subject: %d is your code\n\nEnter it in the window where you began, and tell it to nobody else.",
+		"Subject: Welcome back\n\nHello,\n\nyour one-time password is %d. Nobody from the bank will ever ask you for it.",
+		"Subject: Anmeldung\n\nIhr Kennwort für diese Anmeldung lautet: %d\n\nEs gilt für die nächsten zehn Minuten.",
+		"Subject: 通知\n\n尊敬的用户您好，您的验证码是%d，请勿泄露给任何其他人",
+	} {
+		for _, signer := range []string{"", "a.example"} {
+			junked, next := message(fmt.Sprintf(text, 493817), signer), message(fmt.Sprintf(text, 771204), signer)
+			if f, _ := newJudge(t).Judge(denounced(t, junked, client.Popular), next, time.Now()); f.Status != client.Suspect {
+				t.Errorf("%q, signed by %q: %+v", text, signer, f)
+			}
 		}
 	}
 }
