@@ -66,9 +66,9 @@ func (c *Client) UnjudgedCopies(ctx context.Context) ([]Copy, error) {
 	return c.allCopies(ctx, CopyQuery{Fingerprints: []string{}, Unjudged: true})
 }
 
-// CopiesNow returns all those of the last week, each with its [Copy.Now].
-func (c *Client) CopiesNow(ctx context.Context) ([]Copy, error) {
-	return c.allCopies(ctx, CopyQuery{Fingerprints: []string{}, Now: true})
+// CopiesNow is [Client.Copies], with the [Copy.Now] of each.
+func (c *Client) CopiesNow(ctx context.Context, fingerprints ...string) ([]Copy, error) {
+	return c.allCopies(ctx, CopyQuery{Fingerprints: append([]string{}, fingerprints...), Now: true})
 }
 
 func (c *Client) allCopies(ctx context.Context, q CopyQuery) (all []Copy, err error) {

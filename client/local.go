@@ -19,6 +19,7 @@ const (
 	Words  = "words"  // All the words of a message, in the count of deliveries.
 	Whole  = "whole"  // Its words, links and files, in the count of spam reports.
 	Origin = "origin" // The network that it came from, or the shape of its header.
+	Pyzor  = "pyzor"  // What a Pyzor client makes of it.
 )
 
 // Reporter is who has called a message spam. The zero value is a user with no name.
@@ -71,4 +72,18 @@ func (c *Client) Withdraw(ctx context.Context, w Withdrawal) (Withdrawn, error) 
 // LocalEvidence returns what the site itself has seen of a key.
 func (c *Client) LocalEvidence(ctx context.Context, fingerprint string) (LocalEvidence, error) {
 	return get[LocalEvidence](ctx, c, "/v1/mail/local/"+url.PathEscape(fingerprint))
+}
+
+// LocalSpam answers GET /v1/mail/local.
+type LocalSpam struct {
+	Standing
+	Keys      []string `json:"keys" doc:"Those of whole messages that this site's own reports make spam, in hex."`
+	Digests   []string `json:"digests" doc:"The Pyzor digests of such messages, unless they are allowed or cleared."`
+	Withdrawn []string `json:"withdrawn" doc:"Keys of whole messages that are not spam here, and of which a report was withdrawn."`
+	Cursor    string   `json:"cursor" doc:"Give it again, to get only what later reports and withdrawals have touched."`
+}
+
+// LocalSpam returns what the site's own reports make spam: all of it, or what has changed since an earlier answer's cursor.
+func (c *Client) LocalSpam(ctx context.Context, cursor string) (LocalSpam, error) {
+	return get[LocalSpam](ctx, c, "/v1/mail/local"+query("cursor", cursor))
 }

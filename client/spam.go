@@ -17,6 +17,7 @@ type SpamReport struct {
 	Message   Message  `json:"message"`
 	Unchecked bool     `json:"unchecked,omitempty" doc:"The DNS kept a signature from being checked. If the author's domain is known, the answer is 503."`
 	Stamps    []Key    `json:"stamps,omitempty" doc:"A gateway's, for each key that a relay with no stock would report."`
+	Digests   []Hex    `json:"digests,omitempty" doc:"Its Pyzor digests, at most three. They stay at this site, for its Pyzor and DNS ports."`
 	OtherForm *Message `json:"other_form,omitempty" doc:"The message as it may have come instead, before or after its long lines were folded. If the allow list has that, nothing is reported."`
 }
 

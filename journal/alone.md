@@ -40,6 +40,13 @@ A node with no epoch answers 503, as its clients are promised. At first the site
 - **Counting recipients catches nothing here:** 0.0% at ten, and 1.0% at four. The corpus is a few people's mail, and cannot show what that rule gains or costs. Ten is a guess: above a family or a team, and below a phish sent to all staff.
 - A filter counts as one user. It may refuse a bank's real mail for its sender's address, and that should not mark other copies for a month.
 
+## The ports, the export and the watch
+
+At first these had only a network's listings, so a site that uses Pyzor's client got nothing for its own reports. A report now also keeps the message's Pyzor digests, as keys that stay at the site.
+
+Counting a lone node's `check`s as recipients was weighed, and not built. A question names no recipient and no sender, and all of one site's password resets share a digest, so the tenth would be flagged.
+`pyzor report` is not taken either: it is often what one user's click runs, and does not say whose.
+
 ## What is stored
 
 Reports cannot be made again, so they are outside `data/`, and each is synced before it is in force: 1,895 took 4.2 s on two busy cores, most of it in reading the messages.

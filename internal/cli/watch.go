@@ -23,7 +23,8 @@ func newWatch() *cobra.Command {
 		Short: "Print each new listing and clearing, with this relay's earlier copies",
 		Long: `Watch prints what is listed or cleared now, and then each new listing and clearing, until SIGINT or SIGTERM.
 A listing comes with the queue ids and Message-IDs of the copies that this relay received before it,
-and a clearing with those that it had scored. With --json each is one line.
+and a clearing with those that it had scored. So do this site's own reports of spam,
+and their withdrawals, with or without a network. With --json each is one line.
 
 While the node is down or stale it waits, and then catches up.`,
 		Args: cobra.NoArgs,
@@ -77,7 +78,9 @@ func showEvent(out io.Writer, e watch.Event, asJSON bool) {
 		return
 	}
 	fmt.Fprintf(out, "%s %s %s", e.At.Format(time.RFC3339), e.Kind, e.Fingerprint)
-	if e.Kind == watch.Listed {
+	if e.Local {
+		fmt.Fprint(out, " at this site")
+	} else if e.Kind == watch.Listed {
 		fmt.Fprintf(out, " %s by %s", e.Status, e.Scheme)
 	}
 	fmt.Fprintln(out)

@@ -1,6 +1,6 @@
 // Package export writes all that a node would mark, as a file for other software.
 //
-// Promise: the file has every item that the node lists as popular or remembers so, and none that is allowed or cleared.
+// Promise: the file has every item that the node lists as popular or remembers so, and the digests of the site's own spam, and none that is allowed or cleared.
 // A node that is stale, or lacks past listings, gives no file.
 package export
 
@@ -35,6 +35,10 @@ type List struct {
 func Read(ctx context.Context, node *client.Client) (l List, err error) {
 	status, err := node.Status(ctx)
 	if err != nil {
+		return l, err
+	}
+	own, err := node.LocalSpam(ctx, "")
+	if l.Epoch, l.Popular = own.Epoch, own.Digests; err != nil || status.Alone {
 		return l, err
 	}
 	if err := l.readPopular(ctx, node, status.Schemes); err != nil {

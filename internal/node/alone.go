@@ -32,6 +32,10 @@ func runAlone(ctx context.Context, dir string, opts *Options) error {
 		return fmt.Errorf("%w; free that address, or change api in node.toml", err)
 	}
 	defer clients.Close()
+	ports, err := openPortsAlone(h, mail)
+	if err != nil {
+		return err
+	}
 
 	defer opts.Log.Info("stopped") // Once all is saved.
 	var running sync.WaitGroup
@@ -42,6 +46,7 @@ func runAlone(ctx context.Context, dir string, opts *Options) error {
 	keepMail(saving, &running, mail, h, opts.Log)
 	serving, stop := context.WithCancel(ctx)
 	defer stop()
+	ports.start(serving, &running, opts.Log)
 	running.Go(func() {
 		for remote.Sleep(serving, time.Second) && !hasJoined(dir) {
 		}

@@ -15,6 +15,7 @@ import (
 	"tallyfold.org/tallyfold/internal/mail/backlog"
 	"tallyfold.org/tallyfold/internal/mail/dnslist"
 	"tallyfold.org/tallyfold/internal/mail/inlet"
+	"tallyfold.org/tallyfold/internal/mail/onsite"
 	"tallyfold.org/tallyfold/internal/mail/pyzor"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/node/access"
@@ -25,8 +26,11 @@ import (
 
 // ports are the UDP ports for mail filters. With none open, they cost nothing.
 type ports struct {
+	// inlet is nil if the node is alone.
 	inlet      *inlet.Inlet
 	backlogDir string
+	reports    *onsite.Reports
+	spared     func(key []byte) bool
 	open       []port
 }
 
@@ -52,33 +56,38 @@ func (s sparing) Allowed(fingerprint []byte) bool {
 }
 
 // openPorts opens those that node.toml asks for.
-func openPorts(h *home.Home, n *driver, past inlet.Past, clearings *clearing.Book) (*ports, error) {
+func openPorts(h *home.Home, n *driver, past inlet.Past, clearings *clearing.Book, reports *onsite.Reports) (*ports, error) {
 	if h.Config.Pyzor.Listen == "" && h.Config.DNS.Listen == "" {
 		return &ports{}, nil
 	}
 	d := inlet.New(h.Genesis, sparing{n, clearings}, past)
-	p := &ports{inlet: d, backlogDir: filepath.Join(h.DataDir(), backlog.DirName)}
+	p := &ports{inlet: d, backlogDir: filepath.Join(h.DataDir(), backlog.DirName), reports: reports, spared: sparing{n, clearings}.Allowed}
 	n.portCounters = d.Counters
-	err := errors.Join(
-		p.listen("pyzor", h.Config.Pyzor, func(door *inlet.Door, later datagram.Later) answerer {
-			server := pyzor.New(door, later)
-			server.NoClaims = func() bool { return !acceptsClaims(n.Policy()) }
-			return server
-		}),
-		p.listen("dns", h.Config.DNS.MailPort, func(door *inlet.Door, later datagram.Later) answerer {
-			return &zone{driver: n, inlet: door, later: later, config: h.Config.DNS}
-		}),
-	)
+	err := p.listenAll(h.Config, n.Policy)
 	for _, port := range p.open {
 		port.MaxWait = h.Genesis.Epoch // No older sighting is claimed.
 	}
+	return p, err
+}
+
+// listenAll leaves none open if one fails.
+func (p *ports) listenAll(config home.Config, policy func() *genesis.Policy) error {
+	err := errors.Join(
+		p.listen("pyzor", config.Pyzor, func(door asked, later datagram.Later) answerer {
+			server := pyzor.New(door, later)
+			server.NoClaims = func() bool { return !acceptsClaims(policy()) }
+			return server
+		}),
+		p.listen("dns", config.DNS.MailPort, func(door asked, later datagram.Later) answerer {
+			return &zone{inForce: policy, inlet: door, later: later, config: config.DNS}
+		}),
+	)
 	if err != nil {
 		for _, port := range p.open {
 			port.Close()
 		}
-		return nil, err
 	}
-	return p, nil
+	return err
 }
 
 func acceptsClaims(p *genesis.Policy) bool {
@@ -87,17 +96,17 @@ func acceptsClaims(p *genesis.Policy) bool {
 
 // zone is the DNS list, under the schemes that are in force. It is not safe for concurrent use.
 type zone struct {
-	driver *driver
-	inlet  *inlet.Door
-	later  datagram.Later
-	config home.DNS
+	inForce func() *genesis.Policy
+	inlet   dnslist.Inlet
+	later   datagram.Later
+	config  home.DNS
 
 	policy *genesis.Policy
 	server *dnslist.Server
 }
 
 func (z *zone) Answer(reply, question []byte) []byte {
-	if policy := z.driver.Policy(); policy != z.policy {
+	if policy := z.inForce(); policy != z.policy {
 		server, err := dnslist.New(z.inlet, z.later, z.config.Domain(), z.config.SeenLabel(), policy.Schemes)
 		if err != nil {
 			panic(fmt.Sprintf("node: a zone and schemes that were checked are refused: %v", err))
@@ -107,7 +116,7 @@ func (z *zone) Answer(reply, question []byte) []byte {
 	return z.server.Answer(reply, question)
 }
 
-func (p *ports) listen(table string, config home.MailPort, newAnswerer func(*inlet.Door, datagram.Later) answerer) error {
+func (p *ports) listen(table string, config home.MailPort, newAnswerer func(asked, datagram.Later) answerer) error {
 	if config.Listen == "" {
 		return nil
 	}
@@ -121,7 +130,7 @@ func (p *ports) listen(table string, config home.MailPort, newAnswerer func(*inl
 	}
 	p.open = append(p.open, port{udp, table, func(later datagram.Later) (datagram.Handler, datagram.Settle) {
 		door := &inlet.Door{Inlet: p.inlet}
-		return guard(clients, door, newAnswerer(door, later)), door.Settle
+		return guard(clients, door, newAnswerer(p.behind(door), later)), door.Settle
 	}})
 	return nil
 }
@@ -146,7 +155,7 @@ func (p *ports) trouble() (waiting int, droppedAt time.Time) {
 
 // start serves until ctx is done, and then closes the ports.
 func (p *ports) start(ctx context.Context, running *sync.WaitGroup, log *slog.Logger) {
-	if len(p.open) > 0 {
+	if p.inlet != nil {
 		running.Go(func() { p.inlet.Run(ctx) })
 		running.Go(func() { p.inlet.KeepBacklog(ctx, p.backlogDir, log) })
 	}

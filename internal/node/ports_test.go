@@ -30,7 +30,7 @@ func TestThePyzorPortOpensAndRefusesOnceClaimsAreDropped(t *testing.T) {
 	h.Config.Pyzor.Listen = "127.0.0.1:0"
 	d := &driver{}
 	d.policy.Store(&genesis.Policy{Schemes: []string{"stamp"}})
-	p, err := openPorts(h, d, nil, nil)
+	p, err := openPorts(h, d, nil, nil, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -26,6 +26,7 @@ const (
 	Listed    = "listed" // Or it was only reported, and is now popular.
 	Cleared   = "cleared"
 	Uncleared = "uncleared" // A clearing was undone, or has expired.
+	Withdrawn = "withdrawn" // The site has taken back its own reports.
 )
 
 // Event is one line of `tallyfold watch --json`.
@@ -37,6 +38,7 @@ type Event struct {
 	Scheme      string    `json:"scheme,omitempty"`
 	Status      string    `json:"status,omitempty"` // popular, reported or remembered
 	Count       int       `json:"count,omitempty"`
+	Local       bool      `json:"local,omitempty"` // It rests on the site's own reports.
 	// Copies has the messages that a listing came too late for, or that a cleared key has scored.
 	Copies []client.Copy `json:"copies"`
 }
@@ -60,6 +62,8 @@ type Watcher struct {
 	gap      gap
 	unjudged unjudged
 	exempt   exempt
+	// siteCursor is that of the site's own reports.
+	siteCursor string
 	// began is the first Since, or else when the watcher first asked.
 	began time.Time
 }
@@ -71,7 +75,17 @@ var errStale = errors.New("the node is stale")
 // Run begins with all that is listed or cleared now. It ends when ctx is done, Tell fails, or the node refuses this client.
 func (w *Watcher) Run(ctx context.Context) error {
 	for troubled := false; ; {
+		own, siteErr := w.pollSite(ctx) // Those hold while the node is stale.
+		if len(own) > 0 {
+			if err := w.Tell(own); err != nil {
+				return err
+			}
+		}
 		events, err := w.poll(ctx)
+		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == http.StatusConflict && !w.NoCopies { // It is alone, so far.
+			time.Sleep(pollEvery)
+			err = siteErr
+		}
 		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code < http.StatusTooManyRequests {
 			return err
 		}

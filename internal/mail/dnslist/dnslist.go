@@ -138,7 +138,7 @@ func (s *Server) resolve(m *dns.Message, subject subject, v inlet.Verdict) {
 		return
 	}
 	m.Authoritative = true
-	listed := v.Count > 0 || v.Certified || v.Remembered || subject.test
+	listed := v.Count > 0 || v.Local || v.Certified || v.Remembered || subject.test
 	switch {
 	case listed && q.Type == dns.TypeA:
 		m.Answers = record(q.Name, &dns.AResource{A: address(v)})
@@ -188,6 +188,9 @@ func address(v inlet.Verdict) [4]byte {
 func reason(subject subject, v inlet.Verdict) string {
 	if subject.test {
 		return fmt.Sprintf("test epoch=%d", v.Epoch)
+	}
+	if v.Local {
+		return fmt.Sprintf("spam evidence=local epoch=%d", v.Epoch)
 	}
 	if v.Certified {
 		return fmt.Sprintf("certified scheme=%v epoch=%d", subject.item.Scheme(), v.Epoch)

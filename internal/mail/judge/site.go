@@ -99,6 +99,11 @@ func (j *Judge) NoteReport(r client.SpamReport, keys []client.Key, shared bool, 
 	for _, key := range lo.Uniq(append(reported, name)) {
 		report.Keys = append(report.Keys, client.Match{Fingerprint: key, Kind: matches[key].Kind})
 	}
+	if !r.Message.Spared || r.Message.Tailored { // Otherwise reports only hint, and the ports know only hit and miss.
+		for _, digest := range r.Digests {
+			report.Keys = append(report.Keys, client.Match{Fingerprint: hex.EncodeToString(digest), Kind: client.Pyzor})
+		}
+	}
 	return j.Site.Reports.Add(report)
 }
 

@@ -62,6 +62,11 @@ func ofForm(form []byte, saved Saved, signer string) (keys [][]byte, err error) 
 	return keys, nil
 }
 
+// Digests returns those that a Pyzor client may make of it.
+func (s Saved) Digests() []client.Hex {
+	return lo.Map(withDigests(nil, s), func(digest []byte, _ int) client.Hex { return digest })
+}
+
 // withDigests adds Pyzor's, and drops repeats. Pyzor may be asked before long lines are folded, or after.
 func withDigests(keys [][]byte, s Saved) [][]byte {
 	for _, text := range [][]byte{s.Raw, s.other, mailbox.Folded(s.Raw)} {

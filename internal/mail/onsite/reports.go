@@ -27,7 +27,7 @@ const (
 )
 
 // tellingKinds of key count from one message.
-var tellingKinds = []string{client.Whole, client.Passage, client.File}
+var tellingKinds = []string{client.Whole, client.Passage, client.File, client.Pyzor}
 
 // Report is one reporter's word on one message, and a line of the file.
 type Report struct {
@@ -35,6 +35,9 @@ type Report struct {
 	Keys []client.Match `json:"keys,omitempty"`
 	// Withdrawn ends an earlier one. It is kept too, so that a withdrawal can be told from a lapse.
 	Withdrawn bool `json:"withdrawn,omitempty"`
+
+	// since is when it was put in force, or read from the file.
+	since int64
 }
 
 // name is the same in a report and in any that replaces it.
@@ -61,6 +64,8 @@ type Reports struct {
 	file    reportFile
 	mu      sync.RWMutex
 	index
+	// changed is the latest since, in nanoseconds. It begins at the time, so that an earlier process's is lower.
+	changed int64
 }
 
 type index struct {
@@ -111,8 +116,11 @@ func bytesOf(match client.Match) string {
 }
 
 func openReports(path string, users int) (*Reports, error) {
-	s := &Reports{users: users, file: reportFile{path: path}}
+	s := &Reports{users: users, file: reportFile{path: path}, changed: time.Now().UnixNano()}
 	lines, err := s.file.read()
+	for _, r := range lines {
+		r.since = s.changed
+	}
 	s.index = indexOf(lines)
 	return s, err
 }
@@ -161,7 +169,9 @@ func (s *Reports) commit(lines []*Report, now time.Time) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.changed++
 	for _, r := range lines {
+		r.since = s.changed
 		s.apply(r)
 	}
 	return nil

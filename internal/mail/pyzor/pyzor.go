@@ -149,6 +149,8 @@ func responseTo(item evidence.Item, v inlet.Verdict) response {
 	case v.Allowed:
 		r.allowed = 1
 	case item == inlet.EmptyMail: // Liars can list that one too.
+	case v.Local:
+		r.count, r.diag = 1, "Reported as spam at this site"
 	case v.Certified:
 		r.count, r.diag = 1, "Certified, and counted shortly"
 	case v.Remembered: // Its count was not kept.
@@ -183,7 +185,7 @@ func unsaved(err error) response {
 	case errors.Is(err, inlet.ErrFull):
 		return response{code: 429, diag: "Overloaded, try again shortly"}
 	case errors.Is(err, inlet.ErrNotMember):
-		return response{code: 403, diag: "Not saved, since this node is not a member"}
+		return response{code: 403, diag: "Not saved, since this node is not a member; give the message to tallyfold report --spam"}
 	}
 	return response{code: 503, diag: "Not saved, try again shortly"}
 }

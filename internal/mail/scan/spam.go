@@ -120,6 +120,7 @@ func (s *Scanner) readSpam(message io.Reader, envelope http.Header) (r []client.
 	if verdict.Status == "" && saved.Submitted(s.Site.Runs) { // Such mail gets no header.
 		verdict = mailbox.Verdict{Status: client.Uncounted, Reason: reasonOwn}
 	}
+	digests := saved.Digests()
 	for _, form := range saved.Forms() {
 		inner := &Incoming{raw: form}
 		inner.setEnvelope(envelope)
@@ -129,7 +130,7 @@ func (s *Scanner) readSpam(message io.Reader, envelope http.Header) (r []client.
 		}
 		// A signature may have expired since, or a field that it covers have been removed.
 		m.Aligned = m.Aligned || verdict.Signer != "" && verdict.Signer == domainOf(m.From) && saved.HasSignature
-		if report := (client.SpamReport{Message: m, Unchecked: unchecked}); len(m.Signers) > 0 { // It is the form that was signed.
+		if report := (client.SpamReport{Message: m, Unchecked: unchecked, Digests: digests}); len(m.Signers) > 0 { // It is the form that was signed.
 			r = slices.Insert(r, 0, report)
 		} else {
 			r = append(r, report)

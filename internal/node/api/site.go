@@ -22,6 +22,10 @@ func siteRoutes() []route {
 		request: client.Withdrawal{}, answer: client.Withdrawn{},
 		refusals: map[int]string{http.StatusInsufficientStorage: "The node's disk has failed."},
 	}, {
+		method: http.MethodGet, path: "/v1/mail/local", handle: (*server).localSpam, alone: (*server).localSpam,
+		id: "localSpam", summary: "List what this site's own reports make spam",
+		params: followParams()[:1], answer: client.LocalSpam{},
+	}, {
 		method: http.MethodGet, path: "/v1/mail/local/{fingerprint}", handle: describe, alone: describe,
 		id: "localEvidence", summary: "Read this site's own evidence on a key",
 		params: []param{fingerprintParam}, answer: client.LocalEvidence{},
@@ -88,6 +92,17 @@ func (s *server) localEvidence(r *http.Request) (any, error) {
 	}
 	standing := s.standing()
 	found := s.local.Mail.Site.Describe(key, s.dateIn(standing.Epoch))
+	found.Standing = standing
+	return found, nil
+}
+
+func (s *server) localSpam(r *http.Request) (any, error) {
+	standing, allowed := s.standing(), s.local.Mail.Allowed.List()
+	if s.local.Mail.Site == nil {
+		return client.LocalSpam{Standing: standing, Keys: []string{}, Digests: []string{}, Withdrawn: []string{}}, nil
+	}
+	spared := func(key []byte) bool { return allowed.Fingerprint(key) || !s.alone() && s.local.Clearings.Cleared(key) }
+	found := s.local.Mail.Site.Reports.Spam(r.URL.Query().Get("cursor"), spared, s.dateIn(standing.Epoch))
 	found.Standing = standing
 	return found, nil
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"crypto/sha1"
 	"net/http"
 	"slices"
 
@@ -28,7 +29,7 @@ func (s *server) reportSpam(r *http.Request) (any, error) {
 	if err := readJSON(r, &report); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(checkMessage(report.Message), checkReporter(report.Reporter)); err != nil {
+	if err := cmp.Or(checkMessage(report.Message), checkReporter(report.Reporter), checkDigests(report.Digests)); err != nil {
 		return nil, err
 	}
 	if report.OtherForm != nil {
@@ -62,6 +63,14 @@ func (s *server) reportSpam(r *http.Request) (any, error) {
 		receipt.Keys = append(receipt.Keys, key.Fingerprint)
 	}
 	return receipt, nil
+}
+
+func checkDigests(digests []client.Hex) error {
+	const most = 3
+	if len(digests) > most || slices.ContainsFunc(digests, func(digest client.Hex) bool { return len(digest) != sha1.Size }) {
+		return malformed("a message has at most %d digests, each of %d bytes", most, sha1.Size)
+	}
+	return nil
 }
 
 // shareReport tells the network nothing of who reported: a relay counts once. It returns why a stamp was refused, if one was.

@@ -33,7 +33,7 @@ func (h *Home) readSettings() (err error) {
 }
 
 func (h *Home) suitsNetwork(c Config) error {
-	if c.Pyzor.Listen != "" && !h.everAcceptedClaims() {
+	if c.Pyzor.Listen != "" && !c.Alone && !h.everAcceptedClaims() {
 		return settings.Blame("pyzor.listen", errors.New("this network does not accept claims, and Pyzor's protocol "+
 			"carries no other evidence; empty pyzor.listen in node.toml, and use the milter"))
 	}

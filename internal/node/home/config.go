@@ -140,8 +140,8 @@ func (c Config) checkPortsDiffer() error {
 }
 
 func (c Config) checkAlone() error {
-	if c.Alone && (c.Follower || c.Pyzor.Listen != "" || c.DNS.Listen != "") {
-		return errors.New("a node that is alone follows nobody, and has no list for the Pyzor and DNS ports; use the milter")
+	if c.Alone && c.Follower {
+		return errors.New("a node that is alone follows nobody; take out alone, or follower")
 	}
 	return nil
 }
