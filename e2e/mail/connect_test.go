@@ -123,6 +123,38 @@ func TestConnectKeepsASitesOwnSettingsAndUndoesItself(t *testing.T) {
 	}
 }
 
+func TestConnectTakesFilesAsEditorsSaveThem(t *testing.T) {
+	t.Parallel()
+	r := setUpAlone(t).host("mx", unconnected(""))
+	resave := func(edit func(string) string) {
+		for _, name := range []string{"main.cf", "master.cf"} {
+			text, err := os.ReadFile(filepath.Join(r.dir, name))
+			must(t, err)
+			putFile(t, r.dir, name, edit(string(text)))
+		}
+	}
+	before := r.settings()
+	for name, edit := range map[string]func(string) string{
+		"no last line end": strings.TrimSpace,
+		"CRLF":             func(text string) string { return strings.ReplaceAll(text, "\n", "\r\n") },
+	} {
+		resave(edit)
+		r.connect()
+		expectAll(t, r.collect(1)[0], `X-Tallyfold: not_popular`)
+		r.connect("--undo")
+		if after := r.settings(); after != before {
+			t.Fatalf("with %s it had\n%s\nand has\n%s", name, before, after)
+		}
+	}
+
+	r.postconf("-e", "header_checks = regexp:{ { /^X-Bad:/ REJECT d\xe9sol\xe9 } }")
+	before = r.settings()
+	output, err := run(t, "", "tallyfold", "connect", "postfix", "--config", r.dir, "--service", r.smtp, "--milter", r.milterAddress)
+	if err == nil || !strings.Contains(output, "not UTF-8") || r.settings() != before {
+		t.Errorf("with Latin-1: %v: %s", err, output)
+	}
+}
+
 func TestUndoKeepsWhatTheOperatorHasAddedSince(t *testing.T) {
 	t.Parallel()
 	r := setUpAlone(t).host("mx", unconnected(""))

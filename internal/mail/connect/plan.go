@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -108,6 +110,11 @@ func (p *Postfix) Plan(ports []Setting, milter string) (*Plan, error) {
 		plan.set("non_smtpd_milters", listOf("$tallyfold", p.written["non_smtpd_milters"]))
 	}
 	plan.keepRequeued()
+	for _, file := range lo.Uniq(lo.Map(plan.Changes, func(c Change, _ int) string { return c.Setting.File() })) {
+		if target, err := os.Readlink(filepath.Join(p.Dir, file)); err == nil {
+			plan.Notes = append(plan.Notes, fmt.Sprintf("%s is a link, which postconf replaces with a file. So %s does not get these changes.", file, target))
+		}
+	}
 	return plan, nil
 }
 

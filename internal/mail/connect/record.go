@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/samber/lo"
 
@@ -55,6 +56,11 @@ func (p *Plan) Apply(ctx context.Context, namedPort string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	for _, c := range p.Changes {
+		if !utf8.ValidString(lo.FromPtr(c.Was) + lo.FromPtr(c.Now)) { // The record could not give it back.
+			return fmt.Errorf("nothing was changed, as the text for %s is not UTF-8; save %s in that", c.Setting, c.Setting.File())
+		}
+	}
 	r.Port, r.Changes = lo.CoalesceOrEmpty(namedPort, r.Port), append(r.Changes, p.Changes...)
 	text, _ := json.MarshalIndent(r, "", "  ") // Strings always encode.
 	if err := disk.Write(p.recordPath(), append(text, '\n'), disk.Public); err != nil {
@@ -66,6 +72,9 @@ func (p *Plan) Apply(ctx context.Context, namedPort string) error {
 // writeAll takes back what it has done, if one fails. An interrupt does not stop it halfway.
 func (p *Postfix) writeAll(ctx context.Context, changes []Change) error {
 	ctx = context.WithoutCancel(ctx)
+	if err := errors.Join(endLastLine(filepath.Join(p.Dir, "main.cf")), endLastLine(filepath.Join(p.Dir, "master.cf"))); err != nil {
+		return err
+	}
 	for i, c := range changes {
 		if err := p.write(ctx, c.Setting, c.Now); err != nil {
 			_ = p.write(ctx, c.Setting, c.Was) // It may be half done. If it is not begun, this fails in the same way.
@@ -76,6 +85,20 @@ func (p *Postfix) writeAll(ctx context.Context, changes []Change) error {
 		}
 	}
 	return nil
+}
+
+// endLastLine is needed since postconf would join the first line that it adds to one that has no end.
+func endLastLine(path string) error {
+	text, err := os.ReadFile(path)
+	if err != nil || len(text) == 0 || text[len(text)-1] == '\n' {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString("\n")
+	return errors.Join(err, file.Close())
 }
 
 // PlanUndo returns the changes that take ours out. What the operator has added to a list since then stays.
