@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -49,11 +48,6 @@ func NewBatch(reports []evidence.Report) (*Batch, error) {
 	b.starts = append(b.starts, uint8(len(reports)))
 	b.Root = b.hash(nil)
 	return b, nil
-}
-
-// Pledges says whether the i'th of a batch's reports is pledged by the one after it.
-func Pledges(reports []evidence.Report, i int) bool {
-	return i+1 < len(reports) && bytes.Equal(reports[i].Evidence, reports[i+1].Evidence)
 }
 
 func (b *Batch) leaves() int { return len(b.starts) - 1 }

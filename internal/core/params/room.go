@@ -6,8 +6,6 @@ import "time"
 const (
 	// MaxUndated bounds the mail that waits for the clock to be borne out. Those are in memory too, and take about 250 MB.
 	MaxUndated = 1 << 20
-	// New mail goes ahead of what was refused before, while it comes at under LightShare of the pace.
-	LightShare = 3.0 / 4
 	// RelayTurn is by when a relay has sent a refused batch again: twice what it is asked to wait.
 	RelayTurn = 2 * time.Second
 	// LongestDelay is for how long a crowded peer keeps a refusal back. It is well within a client's patience.

@@ -11,8 +11,7 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// This file has what liars do to reports and receipts in either counting plane.
-// old_plane_test.go and streams_test.go each have the rest, under the same names.
+// This file has what liars do to reports and receipts. streams_test.go has the rest.
 
 // packed is carrying, in the first epoch.
 func (w *world) packed(as scene.Purpose, reports ...evidence.Report) wire.Message {

@@ -55,7 +55,7 @@ func (p *Peer) Screen(now clock.Time, batch []evidence.Item, waiting int) error 
 		return nil
 	}
 	keys := lo.Map(batch, func(item evidence.Item, _ int) uint64 { return store.Key(item) })
-	lacked := lo.Filter(lo.Range(len(batch)), func(i, _ int) bool { return batch[i] != "" && !p.holds(nil, batch[i], p.now.Epoch) })
+	lacked := lo.Filter(lo.Range(len(batch)), func(i, _ int) bool { return batch[i] != "" && !p.holds(batch[i], p.now.Epoch) })
 	news, again := lo.FilterReject(lacked, func(i, _ int) bool { return !r.line.has(keys[i]) })
 	light, heavy := news, again
 	if !p.isLight(len(news)) || shut {

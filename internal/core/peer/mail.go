@@ -25,7 +25,7 @@ func (p *Peer) newClaim(t *term, item evidence.Item, date time.Time) []byte {
 }
 
 // holds says whether the peer has made a report of an item, dated in an epoch.
-func (p *Peer) holds(_ *term, item evidence.Item, epoch uint64) bool {
+func (p *Peer) holds(item evidence.Item, epoch uint64) bool {
 	return p.plane.Holds(item, epoch, func(evidence.Report) bool { return true })
 }
 
@@ -39,15 +39,11 @@ func (p *Peer) spool(t *term, report evidence.Report) error {
 	return p.admit(func() bool { return p.keep(report) })
 }
 
-func (p *Peer) spoolStamp(t *term, stamp evidence.Report) error { return p.spool(t, stamp) }
-
-func (p *Peer) spoolExpired(stamp evidence.Report, _ uint64) error { return p.spool(p.counted, stamp) }
-
 // spoolClaim signs and logs a claim that has waited for its date. It returns false if that must be tried again.
 func (p *Peer) spoolClaim(item evidence.Item, date time.Time) bool {
 	v, claim := p.counted.rules, evidence.Report{Item: item, Holder: p.self}
 	dated := p.cfg.Genesis.EpochAt(date)
-	if dated == 0 || dated+v.Reach()+rules.MaxLate <= p.now.Epoch || v.CheckAccepted(claim) != nil || p.holds(nil, item, dated) {
+	if dated == 0 || dated+v.Reach()+rules.MaxLate <= p.now.Epoch || v.CheckAccepted(claim) != nil || p.holds(item, dated) {
 		return true
 	}
 	// If the peer has been dropped, any key will do until it is back, and signs the claim anew.

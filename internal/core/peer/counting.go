@@ -216,10 +216,6 @@ func (p *Peer) tallies() (answered []Tally) {
 	return answered
 }
 
-func (p *Peer) countingLinkUp(id roster.ID) { p.plane.LinkUp(id) }
-
-func (p *Peer) countingLinkDown(id roster.ID) { p.plane.LinkDown(id) }
-
 // addCountingLinks adds the peers that a hand-over links to, each with whether to dial it.
 func (p *Peer) addCountingLinks(dial map[roster.ID]bool) {
 	if v := p.counted.rules; p.plane.HandsOver() {
@@ -233,8 +229,6 @@ func (p *Peer) addCountingLinks(dial map[roster.ID]bool) {
 		dial[id] = true
 	}
 }
-
-func (p *Peer) expireCounting(oldest uint64) { p.plane.Expire(oldest + keptEpochs) }
 
 // dropFiles drops the expired epochs' files, but for those with the only copy of a claim.
 func (p *Peer) dropFiles() {
