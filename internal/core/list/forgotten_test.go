@@ -3,16 +3,14 @@ package list
 import (
 	"testing"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
 // Provers send, and jurors hear, a late proof only if it is above Covered. The memory is scaled down from four million entries.
 func TestALateProofIsHeardHoweverMuchHasBeenListedSince(t *testing.T) {
-	if knownbug.Open(t, "Y21", `is taken to have been listed`) {
-		return
-	}
 	const each = 100
 	l := New()
 	l.KeepLapsed(1)
@@ -28,5 +26,28 @@ func TestALateProofIsHeardHoweverMuchHasBeenListedSince(t *testing.T) {
 	}
 	if l.Covered(rulestest.Item(0), 2) > 0 {
 		t.Error("an item that never was is taken to have been listed")
+	}
+}
+
+// The sieves are as full as after a week of the planned listings, and then as after a third more.
+func TestFewNewItemsPassForListedOnesAfterABusyWeek(t *testing.T) {
+	const each, tries = 100, 2000
+	for epochs, most := range map[uint64]int{mostSieves * LapsedEpochs: tries / 50, rules.MaxLate: tries} {
+		l := New()
+		l.KeepLapsed(1)
+		l.lapsed.most = each * LapsedEpochs
+		for epoch := uint64(1); epoch <= epochs; epoch++ {
+			for i := range each {
+				l.Add(Entry{Item: rulestest.Item(tries + int(epoch)*each + i), Count: 4, CountedIn: epoch})
+			}
+			l.Expire(rules.Before(epoch, rules.Retain))
+		}
+		mistaken := func(countedIn uint64) int {
+			return lo.CountBy(lo.Range(tries), func(i int) bool { return l.Covered(rulestest.Item(i), countedIn) > 0 })
+		}
+		oldest, recent := mistaken(2), mistaken(epochs-(mostSieves-1)*LapsedEpochs)
+		if t.Logf("after %d epochs, %d and %d of %d", epochs, oldest, recent, tries); oldest > most || recent > tries/50 || len(l.lapsed.sieves) > mostSieves {
+			t.Errorf("too many are taken for listed, by %d sieves", len(l.lapsed.sieves))
+		}
 	}
 }

@@ -6,7 +6,7 @@ import "tallyfold.org/tallyfold/internal/rules/evidence"
 
 // Shown is Covered, but for the entries that are held.
 func (l *List) Shown(item evidence.Item, countedIn uint64) int {
-	if l.hasForgotten(countedIn) {
+	if l.hasForgotten(item, countedIn) {
 		return maxCount
 	}
 	l.mu.RLock()

@@ -13,19 +13,21 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// They are kept for as long as a proof is valid. But beyond LapsedEpochs, only the latest mostLapsed are.
+// They are kept for as long as a proof is valid. But beyond LapsedEpochs, only the latest mostLapsed are kept whole: see sieve.go.
 const (
 	LapsedEpochs = 64
 	mostLapsed   = 4 << 20
 )
 
 type lapsed struct {
-	blocks []block // ascending
+	blocks []block  // ascending
+	sieves []*sieve // ascending
 	most   int
 	// salt is secret, so that nobody can make an item whose note passes for another's.
 	salt uint64
-	// The entries of the epochs before forgotten have gone, and those before fading soon will. From wholeFrom on, none has been missed.
-	forgotten, fading, wholeFrom uint64
+	// The entries of the epochs before expired have gone. Those before forgotten are only in the sieves, and those before fading soon will be.
+	// From wholeFrom on, none has been missed.
+	expired, forgotten, fading, wholeFrom uint64
 	// followed is the last epoch in which the list lacked nothing, and worked the last of those with a jury at work.
 	followed, worked uint64
 }
@@ -44,7 +46,7 @@ const (
 	hashMask             = 1<<64 - 1<<(epochBits+countBits)
 )
 
-// KeepLapsed has Covered go by lapsed entries too. What is older than those that it keeps is taken to have been listed.
+// KeepLapsed has Covered go by lapsed entries too. What is too old for a proof is taken to have been listed.
 func (l *List) KeepLapsed(salt uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -94,11 +96,18 @@ func (m *lapsed) take(tables []*table, before uint64) {
 		if notes > m.most*7/8 {
 			m.fading = max(m.fading, min(b.last+1, rules.Before(before, LapsedEpochs*7/8)))
 		}
-		if notes > m.most && b.last+LapsedEpochs < before || b.last+rules.MaxLate < before {
+		if notes > m.most && b.last+LapsedEpochs < before {
 			m.forgotten = max(m.forgotten, b.last+1)
 		}
 	}
-	m.blocks = slices.DeleteFunc(m.blocks, func(b block) bool { return b.last < m.forgotten })
+	m.expired = rules.Before(before, rules.MaxLate)
+	for len(m.blocks) > 0 && m.blocks[0].last < max(m.forgotten, m.expired) {
+		if m.blocks[0].last >= m.expired {
+			m.sift(m.blocks[0])
+		}
+		m.blocks = slices.Delete(m.blocks, 0, 1)
+	}
+	m.sieves = slices.DeleteFunc(m.sieves, func(s *sieve) bool { return s.last < m.expired })
 }
 
 func (m *lapsed) hash(item evidence.Item) uint64 {
@@ -145,11 +154,16 @@ func (m *lapsed) merge(more block) {
 	}
 }
 
-// hasForgotten says whether some of the lapsed entries that matter to an epoch have gone.
-func (l *List) hasForgotten(countedIn uint64) bool {
+// hasForgotten says whether an item may have had an entry that matters to an epoch, and whose note has gone.
+func (l *List) hasForgotten(item evidence.Item, countedIn uint64) bool {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return l.lapsed != nil && firstCovering(countedIn) < l.lapsed.forgotten
+	m, since := l.lapsed, firstCovering(countedIn)
+	if m == nil || since >= max(m.forgotten, m.expired) {
+		return false
+	}
+	hash := m.hash(item)
+	return since < m.expired || slices.ContainsFunc(m.sieves, func(s *sieve) bool { return s.last >= since && s.has(hash) })
 }
 
 // coveredEarlier is covered for the entries that have lapsed.

@@ -30,7 +30,14 @@ func TestWhatLapsesIsKeptForAsLongAsAProofIsValidOrThereIsRoom(t *testing.T) {
 				t.Fatalf("with %d entries an epoch, those of epoch %d are misremembered", each, epoch)
 			}
 		}
-		if gone := last - kept - 100; l.Covered(never, gone) != maxCount || !l.Sure(last-kept*3/4) || each > 1 && l.Sure(last-kept) {
+		for epoch := uint64(1); epoch < last-kept; epoch++ {
+			for i := range each {
+				if l.Covered(rulestest.Item(int(epoch)*each+i), epoch) < 4+i {
+					t.Fatalf("with %d entries an epoch, one of epoch %d could be listed again", each, epoch)
+				}
+			}
+		}
+		if gone := uint64(last - rules.MaxLate - 100); l.Covered(never, gone) != maxCount || !l.Sure(last-kept*3/4) || each > 1 && l.Sure(last-kept) {
 			t.Errorf("with %d entries an epoch, it is sure from epoch %d on, and has forgotten those before %d", each, l.lapsed.fading, l.lapsed.forgotten)
 		}
 	}
