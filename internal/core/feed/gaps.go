@@ -24,7 +24,7 @@ type catchUp struct {
 	levelWithMost milestone
 	// These are for verdict.Evidence.
 	vouched, vouchedByHalf, levelWithAll milestone
-	vouchedLately, hearsNoQuorum         bool
+	hearsNoQuorum                        bool
 	// levelWithNearlyAll says that no more neighbours are missing than ordinary churn explains.
 	levelWithNearlyAll bool
 
@@ -60,7 +60,6 @@ func (f *Feed) FindGaps(now role.Moment, r *roster.Roster, neighbours []roster.I
 	f.pass(&f.vouched, now.Mono, 2*c.vouching > c.all)
 	f.pass(&f.vouchedByHalf, now.Mono, f.vouched.reached && 2*c.vouching >= r.Len())
 	f.pass(&f.levelWithAll, now.Mono, c.level == c.all)
-	f.vouchedLately = c.lately > 0 && 2*(c.vouching-c.lately) < c.all
 	f.levelWithNearlyAll = c.all-c.level <= c.all/params.CutShare
 	_, isMember := r.Member(f.owner.Self)
 	self := lo.Ternary(isMember, 1, 0)
@@ -78,8 +77,6 @@ func (f *Feed) FindGaps(now role.Moment, r *roster.Roster, neighbours []roster.I
 // A comparison counts a peer's neighbours: those that it hears, that it is level with, and that also say they are sound.
 type comparison struct {
 	all, heard, level, vouching int
-	// lately counts those that vouch only because what they may have lost has just expired.
-	lately int
 	// lingering counts the others that were level until their links were reset. They keep a list from having gaps, but end none.
 	lingering int
 	// disputing counts the others that have lately sent an update which was refused.
@@ -108,9 +105,7 @@ func (f *Feed) compare(now role.Moment, neighbours []roster.ID, heard func(roste
 			continue
 		}
 		if c.level++; f.Updates.Vouches(id) {
-			if c.vouching++; f.Updates.VouchesLately(id) {
-				c.lately++
-			}
+			c.vouching++
 		}
 	}
 	return c

@@ -8,16 +8,12 @@ type word byte
 const (
 	behind word = iota
 	complete
-	completeLately
 )
 
-func (w word) vouches() bool { return w == complete || w == completeLately }
+func (w word) vouches() bool { return w == complete }
 
 func (s *Set) word() word {
-	switch {
-	case s.Complete && s.Lately:
-		return completeLately
-	case s.Complete:
+	if s.Complete {
 		return complete
 	}
 	return behind
@@ -25,6 +21,3 @@ func (s *Set) word() word {
 
 // Vouches says whether a partner was Complete when it last gave an Inventory.
 func (s *Set) Vouches(peer roster.ID) bool { return s.about(peer).word.vouches() }
-
-// VouchesLately says whether it was then so only Lately.
-func (s *Set) VouchesLately(peer roster.ID) bool { return s.about(peer).word == completeLately }

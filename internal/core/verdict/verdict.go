@@ -7,7 +7,6 @@
 package verdict
 
 import (
-	"cmp"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
@@ -68,8 +67,6 @@ type Evidence struct {
 	// Vouched says that the peer has synced what most of its neighbours have, and that those say they are sound.
 	// VouchedByHalf says that they are half of the whole network, and LevelWithAll that it has synced what every neighbour has.
 	Vouched, VouchedByHalf, LevelWithAll bool
-	// VouchedLately says that too few of those were sound before the last epoch.
-	VouchedLately bool
 }
 
 // Verdict is what a peer may say. The zero value is that of a start, which is unsound: an old disk cannot know that it is.
@@ -88,8 +85,6 @@ type Verdict struct {
 	// lostAt is when it last may have lost something, and cutOffAt when it was last not connected.
 	lostAt, cutOffAt time.Duration
 	reachedAt        clock.Time
-	// beganIn is its first epoch, and countsIn the first in which no tally can lack what an outage has lost, or 0.
-	beganIn, countsIn uint64
 }
 
 // Reach returns the verdict that follows the last one.
@@ -105,10 +100,9 @@ func Reach(last Verdict, e Evidence) Verdict {
 	if !v.Sound {
 		v = v.recover(e)
 	}
-	v.reachedAt, v.beganIn, v.Doubt = e.Now, cmp.Or(v.beganIn, e.Epoch), v.doubt(e)
+	v.reachedAt, v.Doubt = e.Now, v.doubt(e)
 	if v.Doubt == "" {
 		v.cutOffAt = -params.Fresh
-		v.countsIn = cmp.Or(v.countsIn, v.firstCount(e))
 	}
 	return v
 }
@@ -214,17 +208,5 @@ func (v Verdict) doubt(e Evidence) string {
 	return ""
 }
 
-// firstCount is for a peer's first verdict without a doubt. If it, or its neighbours, had to wait for lost
-// listings to expire, then tallies may still lack their reports: a report counts in the next epoch too.
-func (v Verdict) firstCount(e Evidence) uint64 {
-	if e.Epoch >= v.beganIn+rules.Retain || e.Epoch != 0 && e.VouchedLately {
-		return e.Epoch + rules.Hold
-	}
-	return e.Epoch
-}
-
 // SoundFor says whether the peer's vote for a head of some epoch is sound.
 func (v Verdict) SoundFor(epoch uint64) bool { return epoch >= v.soundIn && !v.reachedAt.Wall.IsZero() }
-
-// AfterOutage says whether, in some epoch, a member must suppose that all of its mates have lost reports too.
-func (v Verdict) AfterOutage(epoch uint64) bool { return v.countsIn == 0 || epoch < v.countsIn }

@@ -122,11 +122,7 @@ func TestWaitingMakesSoundOnlyWhileInTouch(t *testing.T) {
 	if v := play(at(epoch), cutOff, back, at(3*epoch), at(4*epoch)); v.Sound || v.SoundFor(9) {
 		t.Errorf("in its fifth, after a cut in its second: %+v", v)
 	}
-	// What was counted in epoch 5 has expired, but a report of that epoch counts in the next too.
-	if v := play(at(2*epoch), firm(4*epoch)); v.Doubt != "" || !v.AfterOutage(10) || v.AfterOutage(11) {
+	if v := play(at(2*epoch), firm(4*epoch)); v.Doubt != "" {
 		t.Errorf("in its fifth: %+v", v)
-	}
-	if v := play(vouched, firm(second)); v.AfterOutage(5) || !play(vouched).AfterOutage(5) {
-		t.Error("tallies should be in doubt until a prompt firm head, and no longer")
 	}
 }
