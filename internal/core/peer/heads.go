@@ -2,8 +2,8 @@ package peer
 
 import (
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/verdict"
 	"tallyfold.org/tallyfold/internal/core/witness"
-	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -30,33 +30,27 @@ func (p *Peer) announceClosing(verified rules.VerifiedUpdate) {
 	}
 }
 
-// soundNote is the kind of the record by which Config.TrustDisk knows whether the last run was sound. If so it has a body.
+// soundNote is the kind of the record by which a start knows the last epoch in which the peer was sound and current.
+// One with no body says that it may since have lost something.
 const soundNote = wire.HeadVotes
 
-// soundness is the last soundNote.
-type soundness struct {
-	epoch uint64
-	sound bool
-}
-
-// resumesSound is for a start. After a version's notice, the peer may have been dropped.
-func (p *Peer) resumesSound() bool {
-	last := p.memory.soundness
-	recent := last.epoch <= p.now.Epoch && p.now.Epoch < last.epoch+roster.Notice
-	return p.cfg.TrustDisk && p.cfg.Intact && !p.disk.Damaged && last.sound && recent
+// resumeSoundness is for a start.
+func (p *Peer) resumeSoundness() {
+	if in := p.memory.soundIn; p.cfg.Intact && !p.disk.Damaged && in != 0 && in <= p.now.Epoch {
+		p.feed.Verdict = verdict.Resumed(in)
+	}
+	p.noteSoundness() // From its first sync on, any log is intact.
 }
 
 func (p *Peer) noteSoundness() {
-	is := soundness{p.now.Epoch, p.feed.Verdict.Sound}
-	// A peer that has had no update in this epoch does not renew its note, so that its notice runs out.
-	if !p.cfg.TrustDisk || is == p.memory.soundness || is.sound && p.feed.Standing.Epoch < is.epoch {
-		return
-	}
-	note := wire.Message{Kind: soundNote, Period: p.due().rules.Period(is.epoch)}
-	if is.sound {
-		note.Body = []byte{1}
-	}
-	if _, ok := p.disk.Append(note); ok {
-		p.memory.soundness = is
+	noted, epoch := p.memory.soundIn, p.feed.Standing.Epoch
+	switch {
+	case noted != 0 && p.feed.Verdict.Lost():
+		if _, ok := p.disk.Append(wire.Message{Kind: soundNote, Period: wire.Period{Epoch: max(noted, p.now.Epoch)}}); ok {
+			p.memory.soundIn = 0
+		}
+	case noted < epoch && epoch == p.now.Epoch && p.feed.Verdict.Sound:
+		p.disk.Jot(wire.Message{Kind: soundNote, Period: wire.Period{Epoch: epoch}, Body: []byte{1}})
+		p.memory.soundIn = epoch
 	}
 }

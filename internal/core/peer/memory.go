@@ -20,8 +20,9 @@ type memory struct {
 	// workedAt is the time of the earliest update that it has had.
 	workedAt time.Time
 	// restored has the epoch of the last start whose log may have been old, whichever versions that knew of.
-	restored  wire.Period
-	soundness soundness
+	restored wire.Period
+	// soundIn is the epoch of the last soundNote, or 0 if that had no body.
+	soundIn uint64
 }
 
 // restoredNote is the kind of the record that keeps memory.restored, so that another start does not end the doubt. It has a body if the log was truncated.

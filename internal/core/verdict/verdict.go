@@ -52,7 +52,7 @@ type Evidence struct {
 	Epoch uint64
 	// Firm is the newest firm head, and Newest that or a later bare one. Each is of the version that governs its epoch, or nil.
 	Firm, Newest *Head
-	// StartsSound says that the peer is a founder that has not run before, or has been told to trust a disk that was sound.
+	// StartsSound says that the peer is a founder that has not run before.
 	StartsSound bool
 	// Newcomer says that it has not run before, and that it started before the version which enrols it began.
 	Newcomer bool
@@ -69,7 +69,7 @@ type Evidence struct {
 	Vouched, VouchedByHalf, LevelWithAll bool
 }
 
-// Verdict is what a peer may say. The zero value is that of a start, which is unsound: an old disk cannot know that it is.
+// Verdict is what a peer may say. The zero value is that of a start whose disk may be old, and so is unsound.
 type Verdict struct {
 	// Doubt is why the peer may deny nothing, or "".
 	Doubt string
@@ -82,16 +82,24 @@ type Verdict struct {
 	onlyLapsed bool
 	// soundIn is the first epoch for whose heads its votes are sound.
 	soundIn uint64
+	// newsIn is the last epoch in which an earlier run had news, or 0.
+	newsIn uint64
 	// lostAt is when it last may have lost something, and cutOffAt when it was last not connected.
 	lostAt, cutOffAt time.Duration
 	reachedAt        clock.Time
 }
 
+// Resumed returns the verdict of a start that has all of a run which was last sound and current in some epoch. To the rest that was only a pause.
+func Resumed(epoch uint64) Verdict { return Verdict{Sound: true, soundIn: epoch, newsIn: epoch} }
+
+// Lost says that the peer may lack something that it signed for or showed.
+func (v Verdict) Lost() bool { return !v.Sound && !v.onlyLapsed }
+
 // Reach returns the verdict that follows the last one.
 func Reach(last Verdict, e Evidence) Verdict {
 	v := last
-	if leapt := e.leapt(last.reachedAt); leapt || e.lapsed() {
-		v.onlyLapsed = !leapt && (v.Sound || v.onlyLapsed)
+	if leapt := e.leapt(last.reachedAt); leapt || e.lapsed(max(e.Epoch, v.newsIn)) {
+		v.onlyLapsed = !leapt && !v.Lost()
 		v.Sound, v.lostAt = false, e.Now.Mono
 	}
 	if !e.Connected {
@@ -114,8 +122,8 @@ func (e Evidence) leapt(since clock.Time) bool {
 }
 
 // lapsed says that the peer has had no update for a version's notice. It may have been dropped, with enough others to go on alone.
-func (e Evidence) lapsed() bool {
-	return e.Epoch != 0 && e.Genesis.EpochAt(e.Now.Wall) >= e.Epoch+roster.Notice
+func (e Evidence) lapsed(newsIn uint64) bool {
+	return newsIn != 0 && e.Genesis.EpochAt(e.Now.Wall) >= newsIn+roster.Notice
 }
 
 // beginsVersion says that the peer is at work in its version's first epoch, in which no later one can be in force.

@@ -71,6 +71,7 @@ func (w *world) backUp(ids []roster.ID) map[roster.ID]*rulestest.Log {
 	backups := map[roster.ID]*rulestest.Log{}
 	for _, id := range ids {
 		backups[id] = w.peers[id].log.Snapshot()
+		w.backups[backups[id]] = true
 	}
 	return backups
 }

@@ -1,111 +1,112 @@
 package ambush
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// Nothing answers a probe that is lost. The holder stays in touch, and knows of the outage only because updates stop.
-func TestProbesAreMadeAgainAfterAnOutage(t *testing.T) {
-	for name, tc := range map[string]struct {
-		renews bool
-		limit  time.Duration
-	}{
-		"as it was":                       {false, 14 * time.Second},
-		"the liars sign again when asked": {true, 3 * time.Minute},
-	} {
-		t.Run(name, func(t *testing.T) {
-			n, liar, holder := swallowed(t)
-			liars := slices.Sorted(slices.Values(n.Layout.Members(0)))[:n.Layout.Majority(0)]
-			honest := slices.DeleteFunc(n.mates(liar), func(id roster.ID) bool { return slices.Contains(liars, id) })
-			r := n.deliverOne(n.item(evidence.Stamp, 0), holder)
-			n.LiftAll()
-			asked := n.Watch(scene.Retries, scene.To(liar)).MayBeIdle()
-			outage := true
-			n.Drop(scene.Reports|scene.Checks, scene.While(&outage))
-			n.Drop(scene.Updates, scene.To(holder), scene.While(&outage))
-			n.Drop(scene.Reports, scene.To(append(slices.Clone(liars), liar)...)).MayBeIdle()
-			n.run(step)
-			n.receipt(liar, len(liars), r)
-			n.run(18 * time.Second)
-			if n.status(holder).Counters["reports_saved"] != 1 || !n.stale(holder) {
-				t.Fatal("the holder should have a receipt, and know of the outage")
-			}
-			outage = false
-			n.await("the saved report to reach an honest member", tc.limit, func() bool {
-				if tc.renews && asked.Count > 0 {
-					asked.Count = 0
-					n.receipt(liar, len(liars), r)
-				}
-				return slices.ContainsFunc(honest, func(id roster.ID) bool { return n.status(id).TalliedReports > 0 })
-			})
+// All crash, with an item listed. Those that come back have their memos.
+func TestPeersThatCrashedAreSoonSureThoughSomeStayAway(t *testing.T) {
+	for _, c := range []struct{ members, back, links int }{{3, 2, 64}, {5, 3, 64}, {7, 6, 64}, {19, 13, 64}, {60, 59, 16}} {
+		t.Run(fmt.Sprint(c.back, " of ", c.members), func(t *testing.T) {
+			w := newTown(t, c.members, time.Minute, func(s *roster.Sizes) { s.Links = c.links })
+			all, listed := w.Roster.IDs(), w.item(evidence.Stamp)
+			back := all[:c.back]
+			w.deliver(listed, all...)
+			w.wantShown(all, listed)
+			w.kill(all...)
+			w.run(30 * time.Second)
+			w.restart(back...)
+			w.denyNothing(10*time.Second, listed, back)
+			w.awaitDenials(0, back...)
 		})
 	}
 }
 
-// Only the probes and what follows them are lost. The holder knows of no outage, or of one that began after they were sent.
-func TestProbesThatWereLostUnnoticedAreMadeAgain(t *testing.T) {
-	for name, stall := range map[string]time.Duration{"no stall": 0, "before a stall": 12 * time.Second} {
-		t.Run(name, func(t *testing.T) {
-			n, liar, holder := swallowed(t)
-			r := n.deliverOne(n.item(evidence.Stamp, 0), holder)
-			outage, stalled := true, false
-			n.Drop(scene.Reports|scene.Checks, scene.While(&outage))
-			n.Drop(scene.Updates, scene.To(holder), scene.While(&outage), scene.While(&stalled)).MayBeIdle()
-			n.run(step)
-			n.receipt(liar, n.Layout.Majority(0), r)
-			n.run(18 * time.Second)
-			stalled = true
-			n.run(stall)
-			outage = false
-			n.awaitTallied(n.mates(liar)[0], 1, 14*time.Second)
-		})
+func TestARestartWhileTwoOfFiveAreAwayCostsSeconds(t *testing.T) {
+	w := newTown(t, 5, time.Minute)
+	w.kill(0, 3, 4)
+	w.run(8 * time.Second)
+	w.restart(0)
+	w.run(10 * time.Second)
+	w.awaitDenials(0, 0, 1, 2)
+}
+
+// Each is intact at its second start, and its log says that it was sound when the snapshot was taken.
+func TestARestartMakesNoSnapshotSound(t *testing.T) {
+	for _, after := range []time.Duration{0, step, 5 * time.Second} {
+		w := newTown(t, 7, time.Minute)
+		all, lost := w.Roster.IDs(), w.item(evidence.Stamp)
+		w.run(5 * time.Second)
+		snapshots := w.backUp(all[1:])
+		w.deliver(lost, all...)
+		w.wantShown(all, lost)
+		w.kill(all...)
+		for _, id := range all[1:] {
+			p := w.peers[id]
+			p.log, p.rebooted = snapshots[id], true
+			w.restart(id)
+			p.log.Sync() // Only a sync renews the memo.
+			p.rebooted = false
+		}
+		w.run(after)
+		w.restart(all[1:]...)
+		w.denyNothing(30*time.Second, lost, all[1:])
 	}
 }
 
-func TestACrowdedHolderProbesAgainAfterALongOutage(t *testing.T) { loseACrowdedHoldersProbes(t, 0) }
-
-// The stall is long enough for the holder to say stale, and too short for its list to be old.
-func TestACrowdedHolderMakesAgainTheProbesFromBeforeAStall(t *testing.T) {
-	loseACrowdedHoldersProbes(t, 7*time.Second)
+// The machines are resumed from snapshots of their memory, and the nodes are then restarted.
+func TestARestartHidesNoLeapOfTheClock(t *testing.T) {
+	w := newTown(t, 7, time.Minute)
+	back := w.Roster.IDs()[1:]
+	w.kill(0)
+	for _, id := range back {
+		w.peers[id].ahead = 10 * time.Second
+	}
+	w.run(3 * time.Second)
+	w.restart(back...)
+	w.denyNothing(30*time.Second, w.item(evidence.Stamp), back)
 }
 
-// loseACrowdedHoldersProbes stops the holder's updates with its probes; or, if given a stall, for that long after them.
-// Its ticks are late and full of a liar's claims, so it holds its own work back as far as it ever does.
-func loseACrowdedHoldersProbes(t *testing.T, stall time.Duration) {
-	n, liar, holder := swallowed(t)
-	r, flooder := n.deliverOne(n.item(evidence.Stamp, 0), holder), n.mates(holder)[0]
-	outage, stalled := true, stall == 0
-	n.Drop(scene.Reports|scene.Checks, scene.While(&outage))
-	n.Drop(scene.Updates, scene.To(holder), scene.While(&outage), scene.While(&stalled))
-	crowd := func() {
-		for range 2 {
-			junk := make([]evidence.Report, 100)
-			for i := range junk {
-				junk[i] = n.report(n.item(evidence.Claim, n.committee(holder)), flooder)
+// dropSixOfEleven writes off the six, which miss that in some way. It returns an item that the rest then list.
+func dropSixOfEleven(t *testing.T, miss func(w *world, six []roster.ID)) (w *world, item evidence.Item, six []roster.ID) {
+	w = newArena(t, 11, 10*time.Second)
+	members, six := w.Roster.IDs()[:5], w.Roster.IDs()[5:]
+	w.run(5 * time.Second)
+	w.parted = func(x, y roster.ID) bool { return slices.Contains(six, x) || slices.Contains(six, y) }
+	w.relink()
+	miss(w, six)
+	w.giveVersion(w.Next(w.epoch()+roster.Notice, func(d *roster.Draft) {
+		d.WritesOff = true
+		for _, id := range six {
+			if err := d.Leave(id); err != nil {
+				t.Fatal(err)
 			}
-			n.say(flooder, n.packed(scene.Shares, junk...), holder)
 		}
-	}
-	n.run(step)
-	n.receipt(liar, n.Layout.Majority(0), r)
-	n.peers[holder].tickEvery = 150 * time.Millisecond
-	n.during(18*time.Second, crowd)
-	stalled = true
-	n.during(stall, crowd)
-	if n.status(holder).Counters["reports_saved"] != 1 || !n.stale(holder) {
-		t.Fatal("the holder should have a receipt, and know of the outage")
-	}
-	outage = false
-	n.await("the saved report to reach an honest member", 14*time.Second, func() bool {
-		if n.elapsed%step == 0 {
-			crowd()
-		}
-		return n.status(n.mates(liar)[0]).TalliedReports > 0
-	})
+	}), members...)
+	w.runEpochs(roster.Notice + 1)
+	item = w.item(evidence.Stamp)
+	w.deliver(item, members...)
+	w.await("the listing", w.Genesis.Epoch, func() bool { return w.flagged(item, members...) })
+	w.parted = func(x, y roster.ID) bool { return slices.Contains(six, x) != slices.Contains(six, y) }
+	return w, item, six
+}
+
+func TestPeersThatWereDroppedWhileDownDoNotVouchForEachOther(t *testing.T) {
+	w, item, six := dropSixOfEleven(t, func(w *world, six []roster.ID) { w.kill(six...) })
+	w.restart(six...)
+	w.denyNothing(rules.Retain*w.Genesis.Epoch, item, six)
+}
+
+// They were sound when they started, and had no epoch by which to notice the time pass.
+func TestPeersThatWereDroppedWhileStartingDoNotVouchForEachOther(t *testing.T) {
+	w, item, six := dropSixOfEleven(t, func(w *world, six []roster.ID) { w.restart(six...) })
+	w.relink()
+	w.denyNothing(rules.Retain*w.Genesis.Epoch, item, six)
 }

@@ -258,6 +258,7 @@ func TestTrustedDisksEndAPowerCutAtOnceUnlessTheyWereRestored(t *testing.T) {
 			if restored {
 				w.peers[id].log, w.peers[id].restored = backups[id], true
 			}
+			w.peers[id].rebooted = true
 			w.restart(id)
 			w.peers[id].restored = false
 		}

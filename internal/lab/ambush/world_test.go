@@ -44,6 +44,8 @@ type world struct {
 	shelfBytes int64
 	// trustDisks is every peer's trust_disk.
 	trustDisks bool
+	// backups has the copies of logs that have yet to be run. No memo would vouch for one.
+	backups map[*rulestest.Log]bool
 	// summed, if set, is given what each peer would keep of the past.
 	summed func(id roster.ID, summaries []rules.Summary)
 	// malformed counts the liars' frames that could not be read.
@@ -95,7 +97,7 @@ type unread struct {
 
 // newWorld returns one whose founders have yet to start.
 func newWorld(t *testing.T, s setting, network *rulestest.Network) *world {
-	w := &world{T: t, Network: network, setting: s, layouts: map[*roster.Roster]*overlay.Layout{}}
+	w := &world{T: t, Network: network, setting: s, layouts: map[*roster.Roster]*overlay.Layout{}, backups: map[*rulestest.Log]bool{}}
 	w.jury = w.Juries(1)[0]
 	w.Traffic = scene.NewTraffic(
 		func() time.Duration { return w.elapsed },
@@ -122,12 +124,14 @@ func newNode(id roster.ID, key *sig.PrivateKey, rosters ...*roster.Roster) *node
 // launch runs a new program on a node's disk.
 func (w *world) launch(p *node) {
 	p.down, p.started = false, w.elapsed
+	rebooted := p.rebooted && !w.trustDisks
 	cfg := peer.Config{
 		Genesis: w.Genesis, Network: sig.NewNetworkWith(w.Genesis.ID(), &p.signatures), Layout: w.layoutOf,
 		Rosters: p.rosters, Begun: p.begun, Past: p.past, Keys: []*sig.PrivateKey{p.key}, Log: p.log, ShelfBytes: w.shelfBytes,
-		Restored: p.restored, Rebooted: p.rebooted, Wiped: p.markShowsWipe, TrustDisk: w.trustDisks, Intact: !p.restored && !p.booted,
+		Restored: p.restored, Rebooted: rebooted, Wiped: p.markShowsWipe, Intact: !p.restored && !p.booted && !rebooted && !w.backups[p.log],
 		FirstStart: p.starts == 1 && !p.booted, Truncated: p.lostRing, Seed: [32]byte{byte(p.id), p.starts, p.backup},
 	}
+	delete(w.backups, p.log)
 	if p.diskIsFull {
 		cfg.Kept = func() uint64 { return p.rosters[len(p.rosters)-1].Version }
 	}

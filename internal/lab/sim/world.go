@@ -124,7 +124,7 @@ func (n *node) suffer(line trace.Line) error {
 		n.healDisk()
 		if line.Fault == trace.Wipe {
 			n.disk.Restore(memfs.New())
-			n.diskLostAt = n.world.now
+			n.diskLostAt, n.intact = n.world.now, false
 		}
 		return n.start()
 	}
