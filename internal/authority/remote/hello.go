@@ -45,7 +45,8 @@ type Hello struct {
 
 // Answer is the answer to a Hello.
 type Answer struct {
-	Latest   uint64        `json:"latest"` // the authority's latest roster version
+	Latest   uint64        `json:"latest"`          // the authority's latest roster version
+	Final    bool          `json:"final,omitempty"` // it is sure that it has signed no later one
 	Contacts []Contact     `json:"contacts"`
 	Next     time.Duration `json:"next"`              // when to check in again
 	Dropped  string        `json:"dropped,omitempty"` // the caller's last address, if it was dropped for absence and may return

@@ -14,6 +14,7 @@ import (
 	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/network/card"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/home"
 )
 
 // maxHello has room for a card and a pass, or for the notes of a search.
@@ -78,6 +79,7 @@ func (s *service) checkIn(key sig.PublicKey, hello remote.Hello) remote.Answer {
 		answer.Missing = s.attend(id, hello, time.Now())
 	}
 	answer.Latest, answer.Dropped = s.base.Roster.Version, s.registry.LastAddress(key)
+	answer.Final = !s.unsure() && !s.isBehind() && !home.MayHavePledged(s.Dir, s.Genesis.ID(), answer.Latest+1)
 	if err := s.registry.CheckSeat(key); err != nil && answer.Dropped != "" && hello.Request == nil {
 		answer.Refusal = err.Error()
 	}

@@ -82,7 +82,7 @@ type Verdict struct {
 	onlyLapsed bool
 	// soundIn is the first epoch for whose heads its votes are sound.
 	soundIn uint64
-	// newsIn is the last epoch in which an earlier run had news, or 0.
+	// newsIn is the last epoch in which an earlier run had news, or the authorities had none; or 0.
 	newsIn uint64
 	// lostAt is when it last may have lost something, and cutOffAt when it was last not connected.
 	lostAt, cutOffAt time.Duration
@@ -94,6 +94,17 @@ func Resumed(epoch uint64) Verdict { return Verdict{Sound: true, soundIn: epoch,
 
 // Lost says that the peer may lack something that it signed for or showed.
 func (v Verdict) Lost() bool { return !v.Sound && !v.onlyLapsed }
+
+// Lapsed says that it has lost nothing, but may have missed a roster version.
+func (v Verdict) Lapsed() bool { return !v.Sound && v.onlyLapsed }
+
+// Confirmed returns the verdict of a peer that has learnt that in some epoch there was no version for it to miss.
+func (v Verdict) Confirmed(epoch uint64) Verdict {
+	if v.Lapsed() {
+		v.Sound, v.soundIn, v.SoundAt, v.newsIn = true, min(v.soundIn, epoch), v.reachedAt.Mono, epoch
+	}
+	return v
+}
 
 // Reach returns the verdict that follows the last one.
 func Reach(last Verdict, e Evidence) Verdict {

@@ -110,3 +110,76 @@ func TestPeersThatWereDroppedWhileStartingDoNotVouchForEachOther(t *testing.T) {
 	w.relink()
 	w.denyNothing(rules.Retain*w.Genesis.Epoch, item, six)
 }
+
+// confirm gives some peers the authorities' word, as their nodes would get it.
+func (w *world) confirm(ids ...roster.ID) {
+	for _, id := range ids {
+		if w.peers[id].Standing().Unconfirmed {
+			w.peers[id].ConfirmRoster(w.wall())
+		}
+	}
+}
+
+// One of five stays away. For five epochs the rest are down, or cut into pairs.
+func TestALongOutageEndsOnTheAuthoritiesWord(t *testing.T) {
+	for _, down := range []bool{false, true} {
+		t.Run(fmt.Sprint("down: ", down), func(t *testing.T) {
+			w := newTown(t, 5, 20*time.Second)
+			up := span(1, 5)
+			w.kill(0)
+			if w.setApart(1, 2); down {
+				w.kill(up...)
+			}
+			w.runEpochs(5)
+			if w.setApart(); down {
+				w.restart(up...)
+			}
+			w.denyNothing(5*time.Second, w.item(evidence.Stamp), up)
+			w.confirm(up...)
+			w.awaitDenials(10*time.Second, up...)
+		})
+	}
+}
+
+// The word says nothing of a disk, and nothing of versions that are made after it.
+func TestTheAuthoritiesWordMakesNoSnapshotSoundAndDoesNotLast(t *testing.T) {
+	a, lost, back, _ := rollBack(t, 24)
+	a.run(time.Second)
+	for _, id := range back {
+		a.peers[id].ConfirmRoster(a.wall())
+	}
+	a.denyNothing(30*time.Second, lost, back)
+
+	w, item, six := dropSixOfEleven(t, func(w *world, six []roster.ID) {
+		w.runEpochs(roster.Notice + 1)
+		w.confirm(six...)
+	})
+	w.relink()
+	w.denyNothing(rules.Retain*w.Genesis.Epoch, item, six)
+}
+
+func TestARebootedBareMajorityFlagsOnTheAuthoritiesWord(t *testing.T) {
+	for members, up := range map[int]roster.ID{3: 2, 5: 3, 7: 4} {
+		t.Run(fmt.Sprint(up, " of ", members), func(t *testing.T) {
+			w := newTown(t, members, time.Minute)
+			w.attended = true
+			listed := w.item(evidence.Stamp)
+			w.deliver(listed, w.Roster.IDs()...)
+			w.wantShown(w.Roster.IDs(), listed)
+			w.kill(span(up, roster.ID(members))...)
+			w.backup(0, false)()
+			if w.run(15 * time.Second); w.flagged(listed, 0) {
+				t.Fatal("it has gone on with nobody's word")
+			}
+			w.confirm(0)
+			w.await("the listing", 10*time.Second, func() bool { return w.flagged(listed, span(0, up)...) })
+		})
+	}
+}
+
+// The authorities have the version, so they give no such word.
+func TestASnapshotRevivesNoOldVersionAmongThreeThatHaveAuthoritiesToAsk(t *testing.T) {
+	w := newTown(t, 3, 20*time.Second)
+	w.attended = true
+	w.forgetAHandover(w.backup(1, false))
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -23,6 +24,12 @@ func Pledge(dir string, network [32]byte, r *roster.Roster) error {
 			r.Version, path, r.Version+1)
 	}
 	return err
+}
+
+// MayHavePledged is false only if Pledge has recorded no roster of a version.
+func MayHavePledged(dir string, network [32]byte, version uint64) bool {
+	_, err := os.Lstat(pledgePath(dir, network, version))
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // PledgeDraw is Pledge for a draw, which an authority makes for one member list of a version.
