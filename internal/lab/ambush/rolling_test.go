@@ -28,7 +28,7 @@ func TestRestartsThatEachAwaitTheLastAreNoOutage(t *testing.T) {
 }
 
 // Nobody has restarted, and all who could make a majority without the rest are there again. One of five is away.
-// They would see the same if a roster version had dropped them meanwhile, and that one had gone on with newcomers.
+// They would see the same if a roster version had dropped them meanwhile, and that one had gone on with newcomers. No authority answers.
 func TestALongCutEndsWithItsHeal(t *testing.T) {
 	if knownbug.Open(t, "A60", `waited 20s for denials`) {
 		return
