@@ -41,23 +41,25 @@ func TestARestartWhileTwoOfFiveAreAwayCostsSeconds(t *testing.T) {
 // Each is intact at its second start, and its log says that it was sound when the snapshot was taken.
 func TestARestartMakesNoSnapshotSound(t *testing.T) {
 	for _, after := range []time.Duration{0, step, 5 * time.Second} {
-		w := newTown(t, 7, time.Minute)
-		all, lost := w.Roster.IDs(), w.item(evidence.Stamp)
-		w.run(5 * time.Second)
-		snapshots := w.backUp(all[1:])
-		w.deliver(lost, all...)
-		w.wantShown(all, lost)
-		w.kill(all...)
-		for _, id := range all[1:] {
-			p := w.peers[id]
-			p.log, p.rebooted = snapshots[id], true
-			w.restart(id)
-			p.log.Sync() // Only a sync renews the memo.
-			p.rebooted = false
-		}
-		w.run(after)
-		w.restart(all[1:]...)
-		w.denyNothing(30*time.Second, lost, all[1:])
+		t.Run(fmt.Sprint("after ", after), func(t *testing.T) {
+			w := newTown(t, 7, time.Minute)
+			all, lost := w.Roster.IDs(), w.item(evidence.Stamp)
+			w.run(5 * time.Second)
+			snapshots := w.backUp(all[1:])
+			w.deliver(lost, all...)
+			w.wantShown(all, lost)
+			w.kill(all...)
+			for _, id := range all[1:] {
+				p := w.peers[id]
+				p.log, p.rebooted = snapshots[id], true
+				w.restart(id)
+				p.log.Sync() // Only a sync renews the memo.
+				p.rebooted = false
+			}
+			w.run(after)
+			w.restart(all[1:]...)
+			w.denyNothing(30*time.Second, lost, all[1:])
+		})
 	}
 }
 
