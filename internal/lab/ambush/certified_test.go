@@ -49,6 +49,9 @@ func TestAReportedItemIsScoredWhileThePeersAreInDoubt(t *testing.T) {
 	w.deliver(reported, up[:5]...)
 	w.await("the listing", 20*time.Second, func() bool { return w.allSay(client.Reported, reported) })
 	w.kill(w.Roster.IDs()...)
+	for _, id := range up {
+		w.peers[id].rebooted = true
+	}
 	w.restart(up...)
 	w.await("the restart", 15*time.Second, func() bool { return w.countStale(up...) == 0 })
 	if w.verdicts(w.item(evidence.Claim), up...)[client.Stale] < len(up) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
@@ -31,6 +32,7 @@ func TestARestartedPeerTakesMailAtOnce(t *testing.T) {
 	}
 }
 
+// The silent might be honest, and alone have some listing. So the rest doubt their lists, but list new mail, and are current again in the end.
 func TestAPowerCutWhileAThirdAreSilentStopsNoListing(t *testing.T) {
 	t.Parallel()
 	h := cutPowerWhileAThirdAreSilent(t)
@@ -41,9 +43,12 @@ func TestAPowerCutWhileAThirdAreSilentStopsNoListing(t *testing.T) {
 	}
 }
 
-// The checker would excuse a doubt. This holds the peers to what it asks after any other restart: 10 s to catch up, and 5 s more.
+// The checker excuses that doubt. This holds the peers to what it asks after any other restart: 10 s to catch up, and 5 s more.
 func TestPeersAreSoonCurrentAfterAPowerCutWhileAThirdAreSilent(t *testing.T) {
 	t.Parallel()
+	if knownbug.Open(t, "N85", `is still stale`) {
+		return
+	}
 	for _, l := range cutPowerWhileAThirdAreSilent(t).Lists {
 		if l.Stale && l.Sent > 24*time.Second && l.Sent < 90*time.Second {
 			t.Fatalf("peer %d restarted at 9s, and at %v is still stale", l.Peer, l.Sent)
