@@ -20,6 +20,7 @@ import (
 
 // world is a simulated network. It is a play.Network.
 type world struct {
+	reboots bool // as in Options
 	scheduler
 	random  *rand.Rand
 	weather weather
