@@ -44,6 +44,7 @@ type Links interface {
 	Heard(now time.Duration, id roster.ID) bool
 	// Room returns how many more bytes a link takes now, and how many of those a backlog should leave.
 	Room(id roster.ID) (free, reserved int)
+	Queues(id roster.ID) bool
 }
 
 // Config is what a Plane starts from.

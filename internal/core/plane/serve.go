@@ -32,7 +32,7 @@ type server struct {
 	due [Lanes]bool
 	// room is the bytes that the link takes in this tick. Of those, reserved are for the first lane alone.
 	room, reserved int
-	wants          flow.FIFO[wanted]
+	wants          flow.FIFO[*wanted]
 }
 
 type progress struct {
@@ -163,6 +163,9 @@ func (p *Plane) serveLinks() {
 			if s.due != [Lanes]bool{} || s.wants.Len() > 0 {
 				p.measureRoom(l)
 			}
+			if p.flooded() { // What is wanted is then mostly junk, and could take all of a thin line.
+				p.serveLane(l, FirstLane)
+			}
 			p.serveWants(l)
 			p.serveLane(l, FirstLane)
 		}
@@ -185,7 +188,8 @@ func (p *Plane) serveLinks() {
 // measureRoom keeps most of a link for new reports, while lines are the limit. A backlog would otherwise fill the lines, and narrow every window.
 func (p *Plane) measureRoom(l *link) {
 	free, reserved := p.Links.Room(l.id)
-	l.server.room, l.server.reserved = free, lo.Ternary(p.now.Pressed && !p.now.Crowded, reserved, 0)
+	thin := !p.now.Crowded && (p.now.Pressed || p.flooded() && p.Links.Queues(l.id)) // A flood must not fill the follower's line either.
+	l.server.room, l.server.reserved = free, lo.Ternary(thin, reserved, 0)
 }
 
 func (s *server) roomFor(news bool) int { return s.room - lo.Ternary(news, 0, s.reserved) }

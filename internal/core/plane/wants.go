@@ -156,7 +156,7 @@ const maxWants = 4 * int(Lanes) * Credit / PageRows
 
 func (p *Plane) takeWant(l *link, epoch uint64, names Names) {
 	if l.server != nil && l.server.wants.Len() < maxWants && len(names.Names) <= PageRows {
-		l.server.wants.Push(wanted{epoch, names})
+		l.server.wants.Push(&wanted{epoch, names})
 	}
 }
 
@@ -169,12 +169,18 @@ func (p *Plane) serveWants(l *link) {
 		if found && !p.open(p.tables[i]) {
 			return
 		}
-		s.wants.Pop()
-		if found {
-			p.tables[i].warm(want.Names.Names)
+		names := want.Names.Names
+		if p.flooded() {
+			names = names[:min(len(names), 1+s.roomFor(false)/rowBytes)]
 		}
-		rows := make([]Row, len(want.Names.Names))
-		for k, name := range want.Names.Names {
+		if want.Names.Names = want.Names.Names[len(names):]; len(want.Names.Names) == 0 {
+			s.wants.Pop()
+		}
+		if found {
+			p.tables[i].warm(names)
+		}
+		rows := make([]Row, len(names))
+		for k, name := range names {
 			rows[k].Name = name
 			if found {
 				rows[k].Report = p.named(p.tables[i], name)

@@ -78,6 +78,7 @@ func (w *world) wall() time.Time { return w.Genesis.Start.Add(w.elapsed) }
 func (w *world) epoch() uint64   { return w.Genesis.EpochAt(w.wall()) }
 
 func (n *node) Heard(_ time.Duration, id roster.ID) bool { return n.linked[id] }
+func (n *node) Queues(roster.ID) bool                    { return false }
 func (n *node) Room(roster.ID) (int, int)                { return params.Window, 0 }
 func (n *node) heard(id roster.ID) bool                  { return id == n.id || n.linked[id] }
 

@@ -76,7 +76,7 @@ func (ls *Links) Hear(now time.Duration, from roster.ID, m wire.Message) error {
 		ours := time.Duration(echo-1) * time.Millisecond
 		trip := max(0, now-ours-held)
 		l.earliest, l.latest = wall-now.Milliseconds(), wall-(now-trip).Milliseconds()
-		trip = l.window.echoed(echo, trip, ls.slowEcho())
+		trip = l.window.echoed(echo, now, trip, ls.slowEcho())
 		l.window.noteWait(now, trip, ls.slowEcho())
 		if l.heardUntil == never {
 			l.trips[0] = trip

@@ -22,6 +22,8 @@ type window struct {
 	// yielding is the part of size that a backlog should use. It narrows at a far shorter queue, over the quickest echo, so that size need not.
 	yielding int
 	quickest time.Duration
+	// queuesUntil is a while after it last did.
+	queuesUntil time.Duration
 	// turn is how much may be sent in order though messages wait.
 	turn int
 	// asked is how many of those flights want an echo.
@@ -150,7 +152,7 @@ func (w *window) mark(reading uint64) (urgent bool) {
 
 // echoed takes the echo of a heartbeat, and how long that was on its way there and back.
 // It returns the round trip of what went before the heartbeat, which may be longer.
-func (w *window) echoed(reading uint64, trip, slow time.Duration) (waited time.Duration) {
+func (w *window) echoed(reading uint64, now, trip, slow time.Duration) (waited time.Duration) {
 	arrived, waited := 0, trip
 	for w.flights.Len() > 0 && w.flights.Front().reading <= reading {
 		f := w.flights.Pop()
@@ -171,7 +173,7 @@ func (w *window) echoed(reading uint64, trip, slow time.Duration) (waited time.D
 	}
 	w.quickest = min(w.quickest, waited)
 	if waited-w.quickest > slow-params.SlowEcho*2/3 {
-		w.yielding = max(leastYielding, w.yielding/2)
+		w.yielding, w.queuesUntil = max(leastYielding, w.yielding/2), now+params.PressedFor
 	} else {
 		w.yielding += arrived / 2
 	}
