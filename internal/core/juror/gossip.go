@@ -69,6 +69,7 @@ func (j *Juror) tell() {
 	j.name(slices.Concat(j.untold[:]...), j.nextMates(params.TellMates)...)
 	copy(j.untold[1:], j.untold[:])
 	j.untold[0] = nil
+	j.untold[1] = slices.DeleteFunc(j.untold[1], func(n news) bool { return n.loud }) // A mate cannot refuse names, and those would fill a thin line.
 }
 
 func (t *teller) nextMates(n int) (mates []roster.ID) {
@@ -129,6 +130,8 @@ func (j *Juror) wants(now role.Moment, p point, loud bool) bool {
 		return j.candidates[p.key] == nil || j.candidates[p.key].count < p.count || !loud && !j.isRecount(p)
 	case j.knows(p):
 		return j.linked && !loud && !j.isRecount(p) && j.outbid(now, p.key)
+	case loud && j.inReserve(now):
+		return false
 	case j.linked:
 		return (j.candidates[p.key] == nil || !now.Pressed) && !(j.isRecount(p) && j.swamped(now))
 	}

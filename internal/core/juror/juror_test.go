@@ -540,3 +540,28 @@ func TestAFirstRankProposesOneAppealOfEachJurorApart(t *testing.T) {
 		t.Errorf("it fetched %d proofs, and proposed %d entries apart from the junk", len(granted), len(proposed))
 	}
 }
+
+func TestAnOutrunJurorSendsForLoudProofsOnlyOnceTheirBallotWaits(t *testing.T) {
+	for pressed, least := range map[bool]time.Duration{false: 0, true: params.BallotLife / 2} {
+		s, _ := begin()
+		s.Begin(jury.Jurors[50], s, transcript.Verbs{})
+		s.Now.Pressed = pressed
+		propose := func(number int) rules.Proposal {
+			proof := network.Proof(rulestest.Item(number), network.Roster.Sizes.Need, jury.Epoch)
+			p := network.Proposal(s.Now.Wall, network.EntryOf(proof))
+			p.Period = jury.Period
+			s.j.TakeProposal(s.Now, jury.Jurors[0], p, true)
+			return p
+		}
+		s.j.TakeUpdate(s.Now, network.Update(propose(1)))
+		propose(2)
+		var waited time.Duration
+		isFetch := func(m wire.Message) bool { return m.Kind == wire.Fetch }
+		for waited < params.BallotLife && !slices.ContainsFunc(s.j.Tick(s.Now, func(roster.ID) bool { return true }).Messages, isFetch) {
+			s.Now.Time, waited = s.Now.Add(params.Tick), waited+params.Tick
+		}
+		if waited < least || waited > least+3*params.BallotLife/10 {
+			t.Errorf("pressed %v: it sent for the proof after %v", pressed, waited)
+		}
+	}
+}

@@ -117,7 +117,7 @@ func (j *Juror) TakeOffer(now role.Moment, m wire.Message, o rules.Offer) (out [
 		j.offers.age(j.bids, 2*params.MaxOffers)
 		plain := (j.records[p.key].listed == 0 || !now.Pressed && j.crosses(o.Entry)) && in.ration.Ordinary(now.Mono, price)
 		unheard := o.Choice && !now.Pressed && in.ration.Quiet(now.Mono, price) // It is a second try, so perhaps no proposer has it.
-		early := plain || !j.stuck && !j.swamped(now) && (j.linked || unheard)
+		early := plain || !j.stuck && !j.swamped(now) && (j.linked || unheard) && !(m.Loud && j.inReserve(now))
 		if j.demanded(now, p.key) || early && in.queue.WouldKeep(price, p.lot(), waitingBytes(len(holders)*evidence.Bytes)) {
 			return j.request(now, p)
 		}
