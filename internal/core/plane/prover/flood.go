@@ -24,6 +24,9 @@ const (
 	// A recount is loud once its holders are a quarter as loud as a listing's must be. It can have hundreds, each
 	// of which every juror verifies, and among so many an item of real mail has quiet ones.
 	recountMargin = 4
+	// A loud recount is long beyond so many times the holders of a listing. A few large relays can be all of an item's
+	// holders, but hardly dozens. So those have a part of a share to themselves, and hold up no short one.
+	longRecount, longShare = 8, 1.0 / 8
 )
 
 // mostFloodShare is smaller in a larger network. In a small one a few relays can have most
@@ -35,7 +38,7 @@ type flood struct {
 	presence *flow.Ration
 	need     int
 	// First listings and recounts have half of the share each, so that neither crowds the other out.
-	firsts, recounts *queue
+	firsts, recounts, long *queue
 
 	planned, share, most float64
 	setAt                time.Duration
@@ -47,9 +50,21 @@ func newFlood(seat role.Seat, planned float64) flood {
 	need, most := seat.Sizes().Need, mostFloodShare(seat.Rules.Roster.Len())
 	return flood{
 		presence: flow.NewRation(planned, seat.Rules.Roster.Len(), need, seat.EpochLength()), need: need,
-		firsts: newQueue(), recounts: newQueue(),
+		firsts: newQueue(), recounts: newQueue(), long: newQueue(),
 		planned: planned, share: most, most: most,
 	}
+}
+
+func (f *flood) queues() []*queue { return []*queue{f.firsts, f.recounts, f.long} }
+
+func (f *flood) queueFor(next plan) *queue {
+	switch {
+	case next.urgent():
+		return f.firsts
+	case len(next.all) > longRecount*f.need:
+		return f.long
+	}
+	return f.recounts
 }
 
 // standsOut says whether the quietest of some holders do, as many as a listing takes, if they are taken to be some times as loud.
@@ -61,7 +76,8 @@ func (f *flood) standsOut(now role.Moment, times float64, holders ...roster.ID) 
 // OthersFlood says whether loud items wait, and this peer is not as loud as their holders.
 func (p *Prover) OthersFlood() bool {
 	const few = 4
-	return p.flood.firsts.State("").Waiting+p.flood.recounts.State("").Waiting > few && !p.flood.standsOut(p.now, 1, p.seat.Self)
+	waiting := lo.SumBy(p.flood.queues(), func(q *queue) int { return q.State("").Waiting })
+	return waiting > few && !p.flood.standsOut(p.now, 1, p.seat.Self)
 }
 
 // noteHarm is for a watch that has just been listed, or is being proved again.
@@ -90,8 +106,8 @@ func (f *flood) tick(now role.Moment) {
 // pay charges a loud queue for a proof of so many reports, whoever sent it: the keepers of a flood seldom pick the same items.
 // It can save up for a second.
 func (f *flood) pay(now time.Duration, q *queue, reports int) {
-	if q == f.firsts || q == f.recounts {
-		perSecond := f.share * f.planned / 2 * float64(f.need)
+	if slices.Contains(f.queues(), q) {
+		perSecond := f.share * f.planned / 2 * float64(f.need) * lo.Ternary(q == f.long, longShare, 1)
 		q.paidAt = max(q.paidAt, now-time.Second) + time.Duration(float64(reports)/perSecond*float64(time.Second))
 	}
 }

@@ -258,3 +258,29 @@ func TestTheStartOfAFloodIsNoBacklog(t *testing.T) {
 		t.Errorf("%d of %d fakes were recounted", proved, 30*perSecond)
 	}
 }
+
+// Six large relays share their campaigns, while a hundred liars share their fakes.
+func TestALargeRelaysRecountWaitsBehindNoLongOne(t *testing.T) {
+	const liars, relays, seconds = 100, 6, 120
+	c, number := newCourt(t, rulestest.New(300), 5), 0
+	keep := func(from, to int) evidence.Item {
+		for number++; c.Assign(rulestest.Item(number)).Home != c.Layout.PlaceOf(0).Committee; {
+			number++
+		}
+		c.keep(c.Reports(rulestest.Item(number), to, c.now.Epoch)[from:]...)
+		return rulestest.Item(number)
+	}
+	var campaigns []evidence.Item
+	for range seconds {
+		for range 2 {
+			keep(0, liars)
+		}
+		campaigns = append(campaigns, keep(liars, liars+relays), keep(liars, liars+relays))
+		c.run(time.Second)
+	}
+	for i, item := range campaigns[:seconds] {
+		if count := c.list.Had(item, 5); count != relays {
+			t.Fatalf("a minute after second %d, its campaign has the count %d", i/2, count)
+		}
+	}
+}

@@ -43,7 +43,7 @@ func (p *Prover) queueFor(now role.Moment, w *watch, next plan) *queue {
 	case next.doubtful:
 		return p.doubtful
 	case p.isFlood(now, next):
-		return lo.Ternary(next.urgent(), p.flood.firsts, p.flood.recounts)
+		return p.flood.queueFor(next)
 	case next.late:
 		return p.late
 	case next.urgent() && w.tries == 0:
@@ -98,8 +98,9 @@ func (p *Prover) serve(now role.Moment, juries func(epoch uint64) []*rules.Jury)
 	serve(p.firsts, p.ration.Tolerates) // A jury sees more items, and so knows better who is loud.
 	serve(p.repeats, p.ration.Admits)
 	serve(p.late, admitsLate)
-	serve(p.flood.firsts, p.ration.Admits)
-	serve(p.flood.recounts, p.ration.Admits)
+	for _, q := range p.flood.queues() {
+		serve(q, p.ration.Admits)
+	}
 	serve(p.doubtful, admitsLate)
 	return p.post(now, letters)
 }
@@ -169,7 +170,7 @@ func (p *Prover) Settled(now role.Moment) uint64 {
 func (p *Prover) Queues() []flow.Queue {
 	return []flow.Queue{
 		p.firsts.State("to_prove"), p.repeats.State("to_prove_again"), p.late.State("to_prove_late"),
-		p.flood.firsts.State("to_prove_loud"), p.flood.recounts.State("to_recount_loud"),
+		p.flood.firsts.State("to_prove_loud"), p.flood.recounts.State("to_recount_loud"), p.flood.long.State("to_recount_long"),
 		p.doubtful.State("to_prove_in_doubt"),
 	}
 }
