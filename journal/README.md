@@ -30,7 +30,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [streams](streams.md) | the counting plane that is to replace the present one: one store, cursors on links, and what it costs so far |
 | [overload-in-streams](overload-in-streams.md) | what a peer refuses under streams, at what pace it takes that later, and what goes first on a thin line |
 | [where-the-time-goes](where-the-time-goes.md) | the main job, phase by phase, beside the limits of the hardware |
-| [the-switch](the-switch.md) | why streams are not yet the default, and the patch that makes them so |
+| [the-switch](the-switch.md) | what stopped the switch to streams twice, and which tests it changed |
 | [vouching](vouching.md) | when a tally of that plane may say that it lacks nothing |
 | [what-a-version-moves](what-a-version-moves.md) | why each version deals all seats anew, and how long shelves last |
 | [event-time](event-time.md) | in the streams build, a report is true for ever, and a prover needs no debts |

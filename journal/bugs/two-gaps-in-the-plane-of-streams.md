@@ -1,6 +1,6 @@
 # The plane of streams mends no wiped committee, and floods grow its heap (J210, M210)
 
-**Both are mended.** They were only under the build tag `streams`. [What still stops the switch](../the-switch.md) has an entry of its own.
+**Both are mended.** They were only under the build tag `streams`. [The switch](../the-switch.md) has an entry of its own.
 
 **Found by** a model that ported the old plane's tests, and had not written the new one.
 
