@@ -96,3 +96,20 @@ func TestWhyExplainsANetworksMarkAndColleaguesSeeTheRequestToClearIt(t *testing.
 	r.await("reader", spam, "delivered [cleared")
 	expectAll(t, at(0, "Now:", "why", file), `another copy would get no score, as cleared`)
 }
+
+// That is what a reader asks of mail that a sweep has moved.
+func TestWhyExplainsReportsThatCameAfterAMessage(t *testing.T) {
+	t.Parallel()
+	n, spam := start(t, "claim"), letter("watches.example", 0, pitch)
+	r, site := n.relay(4, relayOptions{}), &loneSite{t: t, dir: n.nodeDir(4)}
+	_, id, _ := strings.Cut(strings.TrimSpace(r.send("reader", spam)), "queued as ")
+	names := []string{id, putFile(t, t.TempDir(), "saved.eml", r.collect(1)[0])}
+	site.tallyfold(spam, "report", "--spam")
+	for _, name := range names {
+		expectAll(t, site.tallyfold("", "why", name), `Score: +no score`, `Now: +another copy would get 4, as spam`, `the operator reported it`, `tallyfold report --undo`)
+	}
+	n.listAsSpam("claim", spam)
+	for _, name := range names {
+		expectAll(t, awaitOutput(t, "tallyfold clear", "", "tallyfold", "why", name, "--dir", site.dir), `Now: +another copy would get 4, as spam`, `relays have reported this very message`)
+	}
+}

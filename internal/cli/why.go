@@ -18,6 +18,7 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/mail/history"
+	"tallyfold.org/tallyfold/internal/mail/judge"
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
 	"tallyfold.org/tallyfold/internal/mail/scan"
 )
@@ -34,6 +35,8 @@ type explanation struct {
 	Copies []client.Copy `json:"copies,omitempty"`
 	// Now is what another copy would get. It takes the message itself.
 	Now *client.Finding `json:"now,omitempty"`
+	// Later explains what would score a message now that had no score, as one that a sweep has moved.
+	Later *explanation `json:"later,omitempty"`
 
 	// file names the message, and flags the node, in the commands that are suggested.
 	file, flags string
@@ -108,16 +111,57 @@ func explainQueueID(ctx context.Context, node *client.Client, id string) (all []
 	if len(all) > 0 {
 		return all, nil
 	}
-	copies, err := node.Copies(ctx)
+	copies, err := node.CopiesNow(ctx)
 	for _, c := range slices.Backward(copies) {
-		if c.QueueID == id && id != "" && c.ScoredBy == "" {
-			all = append(all, explanation{Message: client.Mark{Finding: client.Finding{Status: c.Status}, Delivery: c.Delivery, At: c.At}})
+		if c.QueueID == id && id != "" && c.ScoredBy == "" && err == nil {
+			e := explanation{Message: client.Mark{Finding: client.Finding{Status: c.Status}, Delivery: c.Delivery, At: c.At}}
+			if c.Now == client.Spam {
+				e.Later, err = explainLateSpam(ctx, node, c)
+			}
+			all = append(all, e)
 		}
 	}
 	if err == nil && len(all) == 0 {
 		err = errUnknownID
 	}
 	return all, err
+}
+
+// explainLateSpam looks for a key by which a copy has become spam: the network's, since no undo at the site ends that, or else the site's.
+func explainLateSpam(ctx context.Context, node *client.Client, c client.Copy) (*explanation, error) {
+	by := func(f client.Finding) *explanation {
+		f.Status, f.Score = client.Spam, judge.SpamScore
+		match := client.Match{Fingerprint: f.Fingerprint, Kind: client.Whole, Spam: true}
+		return &explanation{Message: client.Mark{Finding: f, Match: match, Why: history.Reason(f, match)}}
+	}
+	keys := c.Keys[lo.Ternary(c.Words == "", 1, 0):] // The first may be in the count of deliveries.
+	status, err := node.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, scheme := range status.Schemes {
+		found, err := node.AllLookups(ctx, keys, scheme)
+		if err != nil {
+			return nil, err
+		}
+		for _, v := range found.Results {
+			if v.Status == client.Popular || v.Remembered != nil && !v.Remembered.Reported {
+				return by(client.Finding{Fingerprint: v.Fingerprint, Scheme: scheme, Count: v.Count}), nil
+			}
+		}
+	}
+	var most client.LocalEvidence
+	var later *explanation
+	for _, key := range keys {
+		site, err := node.LocalEvidence(ctx, key)
+		if err != nil {
+			return nil, err
+		}
+		if len(site.Reports) > len(most.Reports) {
+			most, later = site, by(client.Finding{Fingerprint: key, Local: true})
+		}
+	}
+	return later, nil
 }
 
 // maxSearched is the most that a node gives.
@@ -134,12 +178,19 @@ func explainFile(ctx context.Context, node *client.Client, in io.Reader, name, r
 	}
 	e := explanation{Now: &now.Finding, file: lo.Ternary(name == "-", "", name), Unheaded: verdict.Status == ""}
 	e.Message = client.Mark{Finding: lo.Ternary(e.Unheaded, now.Finding, verdict.Finding()), From: m.From, Aligned: m.Aligned, Subject: m.Subject}
+	describe := func(mark *client.Mark) {
+		mark.Match, _ = lo.Find(now.Keys, func(key client.Match) bool { return key.Fingerprint == mark.Fingerprint })
+		mark.Why = history.Reason(mark.Finding, mark.Match)
+		mark.Entry, _ = allow.SenderEntry(m.From, m.Aligned) // Not every address can have one.
+	}
 	if e.Message.Score == 0 {
+		if now.Score > 0 {
+			e.Later = &explanation{Message: client.Mark{Finding: now.Finding, Aligned: m.Aligned}, file: e.file}
+			describe(&e.Later.Message)
+		}
 		return []explanation{e}, nil
 	}
-	e.Message.Match, _ = lo.Find(now.Keys, func(key client.Match) bool { return key.Fingerprint == e.Message.Fingerprint })
-	e.Message.Why = history.Reason(e.Message.Finding, e.Message.Match)
-	e.Message.Entry, _ = allow.SenderEntry(m.From, m.Aligned) // Not every address can have one.
+	describe(&e.Message)
 	if e.Unheaded {
 		return []explanation{e}, nil
 	}
@@ -179,6 +230,10 @@ func addEvidence(ctx context.Context, node *client.Client, all []explanation, fl
 }
 
 func (e *explanation) addEvidence(ctx context.Context, node *client.Client) (err error) {
+	if e.Later != nil {
+		e.Later.flags = e.flags
+		return e.Later.addEvidence(ctx, node)
+	}
 	m := e.Message
 	if m.Score == 0 || m.Fingerprint == "" {
 		return nil

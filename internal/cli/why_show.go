@@ -48,11 +48,14 @@ func (e explanation) show(w io.Writer) {
 	} else {
 		showLines(w, "Score", describeScore(m.Finding))
 	}
+	if e.Later != nil {
+		showLines(w, "Now", "another copy would get "+describeScore(e.Later.Message.Finding))
+		e.Later.showCause(w)
+		showLines(w, "To undo", e.Later.remedies()...)
+		return
+	}
 	if m.Score > 0 {
-		showLines(w, "Why", m.Why)
-		showLines(w, "Key", m.Fingerprint)
-		showLines(w, "Evidence", e.evidence()...)
-		showLines(w, "Copies", describeCopies(e.Copies)...)
+		e.showCause(w)
 	}
 	if e.Now != nil && !e.Unheaded {
 		showLines(w, "Now", "another copy would get "+describeScore(*e.Now))
@@ -60,6 +63,13 @@ func (e explanation) show(w io.Writer) {
 	if m.Score > 0 && (e.Now == nil || e.Now.Score > 0) {
 		showLines(w, "To undo", e.remedies()...)
 	}
+}
+
+func (e explanation) showCause(w io.Writer) {
+	showLines(w, "Why", e.Message.Why)
+	showLines(w, "Key", e.Message.Fingerprint)
+	showLines(w, "Evidence", e.evidence()...)
+	showLines(w, "Copies", describeCopies(e.Copies)...)
 }
 
 func showLines(w io.Writer, label string, lines ...string) {

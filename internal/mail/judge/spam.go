@@ -16,6 +16,9 @@ import (
 // Rspamd greylists what scores 4, and SpamAssassin needs one more point to call it spam.
 const spamScore, suspectScore = 4, 2
 
+// SpamScore is that of the status spam.
+const SpamScore = spamScore
+
 var weakKinds = []string{client.Subject, client.ReplyTo, client.Link}
 
 // SpamPlan has a message's keys in the count of spam reports.
