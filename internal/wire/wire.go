@@ -50,7 +50,7 @@ const (
 	Want    // names of reports that a follower lacks
 	Offer   // the entry and holders of a long proof
 	Request // the item of an offered proof that a juror wants
-	_       // not used
+	Recall  // items whose reports of earlier versions are wanted first
 
 	Head      // a head for the witnesses to vote on
 	HeadVotes // the votes of a witness, or of some in one committee
@@ -64,7 +64,7 @@ const (
 var kindNames = [Kinds]string{
 	"", "observation", "page", "ask", "bodies", "hello", "level", "signature", "receipt",
 	"proof", "recount", "proposal", "vote", "update", "announce", "fetch", "summary", "inventory",
-	"question", "answer", "heartbeat", "roster", "ack", "want", "offer", "request", "",
+	"question", "answer", "heartbeat", "roster", "ack", "want", "offer", "request", "recall",
 	"head", "head_votes", "seal",
 }
 

@@ -195,7 +195,7 @@ func (p *Peer) dispatchCounting(in incoming) (work params.Work, honest bool) {
 	switch {
 	case t == nil:
 		return 0, true
-	case in.Routed && in.To == p.self && in.Kind.In(wire.Ask, wire.Receipt, wire.Question, wire.Answer):
+	case in.Routed && in.To == p.self && in.Kind.In(wire.Ask, wire.Receipt, wire.Recall, wire.Question, wire.Answer):
 		work, honest = p.plane.Take(p.now, in.from.Link, in.Message)
 		// A liar at any seat of a via's committee can send an answer through it in any member's name. A ban would close that via to them all.
 		return work, honest || in.Kind != wire.Ask && in.Detoured

@@ -98,7 +98,7 @@ func isLent(m *wire.Message) bool {
 }
 
 func carriedAsItIs(kind wire.Kind) bool {
-	return kind.In(wire.Receipt, wire.Offer, wire.Request, wire.Question, wire.Answer)
+	return kind.In(wire.Receipt, wire.Offer, wire.Request, wire.Recall, wire.Question, wire.Answer)
 }
 
 func (p *Peer) openInbox() {

@@ -4,8 +4,11 @@ package plane
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
+
+	"github.com/samber/lo"
 
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/shelf"
@@ -21,20 +24,27 @@ type held struct {
 	Question
 	came wire.Message
 	at   time.Duration
+	// shown has the relays whose true reports came with it.
+	shown []roster.ID
 }
 
 func (p *Plane) takeQuestion(m wire.Message) (work params.Work, honest bool) {
-	q, err := ReadQuestion(m.Body)
-	if err != nil {
+	in := wire.NewReader(m.Body)
+	q := held{Question: readQuestion(in), came: m, at: p.now.Mono}
+	reports := evidence.ReadHolders(in, q.Item)
+	if in.End() != nil {
 		return 0, true // Only its origin may be to blame.
 	}
-	m.Body = nil
-	if p.seat.Rules.Assign(q.Item).Home == p.committee && p.held.Len() < maxHeld {
-		p.held.Push(held{q, m, p.now.Mono})
-		p.uncalled = true
-		return 2 * params.SignatureWork, true
+	q.came.Body = nil
+	if p.seat.Rules.Assign(q.Item).Home != p.committee || p.held.Len() >= maxHeld {
+		return p.answer(q, false), true
 	}
-	return p.answer(held{q, m, p.now.Mono}, false), true
+	shown := map[roster.ID]evidence.Report{}
+	work, _ = p.takeReports(shown, m.Epoch, reports)
+	q.shown = slices.Sorted(maps.Keys(shown))
+	p.held.Push(q)
+	p.uncalled = true
+	return work + 2*params.SignatureWork, true
 }
 
 // maySign says whether the member has every report of an epoch's tally that it has given a receipt for.
@@ -119,10 +129,10 @@ func (p *Plane) answer(q held, signs bool) (work params.Work) {
 	if v.FirstCounted(q.came.Epoch) < p.oldest {
 		return work
 	}
-	a := Answer{Question: q.Question, Testimony: &Testimony{Statement: p.statement, Count: count}}
-	for _, r := range reports {
-		a.Testimony.Holders = append(a.Testimony.Holders, v.RelayOf(r.Holder))
-	}
+	holders := lo.Union(lo.Map(reports, func(r evidence.Report, _ int) roster.ID { return v.RelayOf(r.Holder) }), q.shown)
+	slices.Sort(holders)
+	count = max(count, len(holders))
+	a := Answer{Question: q.Question, Testimony: &Testimony{p.statement, count, lo.Slice(holders, 0, params.MaxAnswerReports)}}
 	a.Signature = v.Network.Sign(p.seat.Key, TestimonyDomain, a.Testified(q.came.Period))
 	if signs && p.maySign(q) {
 		a.CountSignature = v.Network.Sign(p.seat.Key, rules.TallyDomain, rules.TallyBody(q.Nonce, q.came.Period, count, q.Item))

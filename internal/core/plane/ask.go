@@ -71,7 +71,7 @@ func (p *Plane) beginAsking(t *table, r *row) *ask {
 	}
 	a := p.asking[r.name]
 	if a == nil {
-		a = &ask{table: t, name: r.name, at: r.at, began: p.now.Mono, due: p.now.Mono}
+		a = &ask{table: t, name: r.name, at: r.at, began: p.now.Mono, due: p.firstAsk(t, r)}
 		p.asking[r.name] = a
 		p.timers.Set(a.due, a)
 	}

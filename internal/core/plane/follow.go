@@ -230,9 +230,9 @@ func (p *Plane) acknowledge(l *link, inSlot bool) {
 	ack := AckBody{Nonce: f.nonce, Number: f.number, Call: f.call}
 	var credit [Lanes]int
 	for lane := range Lanes {
-		credit[lane] = max(f.granted[lane], f.done[lane]+min(p.creditOf(lane), l.suspicion.credit(p.now.Mono)))
+		credit[lane] = max(f.granted[lane], f.done[lane]+min(Credit, l.suspicion.credit(p.now.Mono)))
 		ack.Credit[lane] = uint64(credit[lane])
-		f.ackDue = f.ackDue || credit[lane] >= f.granted[lane]+p.creditOf(lane)/4
+		f.ackDue = f.ackDue || credit[lane] >= f.granted[lane]+Credit/4
 	}
 	if inSlot || f.ackDue {
 		p.send(l, wire.Ack, 0, ack.Pack(), !f.ackDue)

@@ -58,6 +58,8 @@ type inquiry struct {
 	oldest  uint64
 	answers map[roster.ID]Answer
 	reports map[roster.ID]evidence.Report // by relay
+	// shown has, for members of the home, the reports that their questions carry.
+	shown map[roster.ID][]byte
 	// changed says that something has come since the answers were last weighed.
 	changed bool
 }
@@ -91,7 +93,7 @@ func (p *Plane) askAnew(q *inquiry) {
 	}
 	q = &inquiry{
 		Question: q.Question, epoch: q.epoch, askedAt: q.askedAt, home: v.Layout.Members(v.Assign(q.Item).Home),
-		oldest: p.version() + 1, answers: map[roster.ID]Answer{}, reports: map[roster.ID]evidence.Report{},
+		oldest: p.version() + 1, answers: map[roster.ID]Answer{}, reports: map[roster.ID]evidence.Report{}, shown: map[roster.ID][]byte{},
 	}
 	p.inquiries = append(p.inquiries, q)
 	p.askEarlier(q)
@@ -132,7 +134,8 @@ func (p *Plane) askEarlier(q *inquiry) {
 func (p *Plane) question(q *inquiry, id roster.ID) {
 	layout, router := p.seat.Rules.Layout, p.seat.Router
 	place := layout.PlaceOf(id)
-	m := wire.Message{Kind: wire.Question, Period: p.seat.Rules.Period(q.epoch), Body: q.Question.Pack()}.Along(place.Seat, p.seat.Self, id)
+	m := wire.Message{Kind: wire.Question, Period: p.seat.Rules.Period(q.epoch), Body: append(q.Question.Pack(), q.shown[id]...)}
+	m = m.Along(place.Seat, p.seat.Self, id)
 	p.out.Send(m)
 	if p.heard(id) && (id == p.seat.Self || router.IsNeighbour(id)) {
 		return
@@ -158,7 +161,7 @@ func (p *Plane) takeAnswer(m wire.Message) (work params.Work, honest bool) {
 	}
 	q.changed = true
 	if a.Testimony == nil {
-		return p.takeReports(q, a.Reports)
+		return p.takeReports(q.reports, q.epoch, a.Reports)
 	}
 	if known, heard := q.answers[m.Origin]; heard && q.settled(m.Origin, known) || !slices.Contains(q.asked, m.Origin) {
 		return 0, true
@@ -181,21 +184,21 @@ func (q *inquiry) settled(member roster.ID, a Answer) bool {
 	return a.CountSignature != nil || !slices.Contains(q.home, member)
 }
 
-// takeReports verifies a few at a time, which is the most that a forgery can waste.
-func (p *Plane) takeReports(q *inquiry, reports []evidence.Report) (work params.Work, honest bool) {
+// takeReports adds those that count in an epoch, by relay. It verifies a few at a time, which is the most that a forgery can waste.
+func (p *Plane) takeReports(have map[roster.ID]evidence.Report, epoch uint64, reports []evidence.Report) (work params.Work, honest bool) {
 	const together = 16
 	v := p.seat.Rules
-	first := v.FirstCounted(q.epoch)
+	first := v.FirstCounted(epoch)
 	for few := range slices.Chunk(reports, together) {
-		news := lo.Reject(few, func(r evidence.Report, _ int) bool { return lo.HasKey(q.reports, v.RelayOf(r.Holder)) })
+		news := lo.Reject(few, func(r evidence.Report, _ int) bool { return lo.HasKey(have, v.RelayOf(r.Holder)) })
 		truths, verifying := p.Truths(news)
 		work += verifying
 		for i, r := range news {
-			if dated := v.EpochOf(r); !truths[i] || dated < first || dated > q.epoch {
+			if dated := v.EpochOf(r); !truths[i] || dated < first || dated > epoch {
 				return work, false
 			}
 			r.Evidence = slices.Clone(r.Evidence)
-			q.reports[v.RelayOf(r.Holder)] = r
+			have[v.RelayOf(r.Holder)] = r
 		}
 	}
 	return work, true
@@ -238,8 +241,32 @@ func (p *Plane) inquire() {
 		if t.Since > p.seat.Rules.FirstCounted(q.epoch) && p.lacksPast(q, heard) {
 			p.askEarlier(q)
 		}
+		if t.Since <= p.seat.Rules.FirstCounted(q.epoch) && !t.Majority {
+			p.show(q, t)
+		}
 		return false
 	})
+}
+
+// show asks again those of the home whose counts are short of reports that have yet to be dealt to them, and sends them those.
+func (p *Plane) show(q *inquiry, t Tally) {
+	for _, member := range q.home {
+		a := q.answers[member]
+		if a.CountSignature == nil || slices.ContainsFunc(t.Tallies, func(s SignedTally) bool { return s.Member == member }) {
+			continue
+		}
+		shown := q.shown[member]
+		for _, r := range t.Reports {
+			if _, has := slices.BinarySearch(a.Testimony.Holders, p.seat.Rules.RelayOf(r.Holder)); !has {
+				shown = r.PackHolder(shown)
+			}
+		}
+		if len(shown) > len(q.shown[member]) && len(q.Question.Pack())+len(shown) <= params.MaxCarriedBytes {
+			q.shown[member] = shown
+			delete(q.answers, member)
+			p.question(q, member)
+		}
+	}
 }
 
 // lacksPast says whether the oldest version that has been asked has answered, and has not inherited all that the tally needs.

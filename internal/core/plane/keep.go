@@ -20,6 +20,9 @@ func (p *Plane) add(t *table, name Name, r evidence.Report, marks Marks) bool {
 	if e.Kept && ofItem >= p.seat.Sizes().Need {
 		p.out.Grown = append(p.out.Grown, role.Growth{Item: r.Item, Epoch: t.epoch, Holder: r.Holder})
 	}
+	if marks.has(keeper) && p.version() > 1 && p.seat.Rules.Assign(r.Item).Home == p.committee {
+		p.recallItem(r, t.epoch, ofItem)
+	}
 	if p.open(t) {
 		p.readEntry(t, at, name, e)
 		p.sum(t)
@@ -38,6 +41,10 @@ func (p *Plane) mark(t *table, r *row, marks Marks) bool {
 	}
 	if t == p.releasing && isForeign(r) {
 		p.abandonRelease()
+	}
+	if r.marks.has(earlier) {
+		marks |= Dealt
+		p.deals.Spend(p.now.Mono, 1)
 	}
 	marks = p.settle(r.marks.join(marks)|p.lateness(t), r.places)
 	if marks.has(indexed) && !r.marks.has(indexed) {

@@ -143,8 +143,14 @@ const (
 	maxVisits     = 8
 	visitPatience = 6 * time.Second
 
-	// gentleEpochs is for how many a new version's hand-over has little credit.
-	gentleEpochs = 3
+	// dealEpochs is how long a new version takes to deal the window's rows. With no window that adds half to the traffic.
+	dealEpochs = 2
+	// leastDealRate is in rows a second.
+	leastDealRate = 128
+	// longestEaseIn is how long it takes to reach its pace.
+	longestEaseIn = 10 * time.Second
+	// maxRecalled is how many rows may wait to be dealt out of turn.
+	maxRecalled = 8192
 	// releaseEpochs is for how long a version has been in force before a peer drops what it had for earlier ones.
 	releaseEpochs = 12
 

@@ -85,10 +85,13 @@ func (p *Plane) load(t *table, goOn func() bool) bool {
 func (p *Plane) finishLoading(t *table) {
 	t.ready, t.loadedAt = true, p.now.Mono
 	p.loaded = append(p.loaded, t)
-	t.unsaved, t.foreign = 0, 0
+	t.unsaved, t.foreign, t.undealt, t.dealtFrom = 0, 0, 0, t.size()
 	for r := range t.latest {
 		if isForeign(r) {
 			t.foreign++
+		}
+		if isUndealt(r) {
+			t.undealt++
 		}
 	}
 	for _, i := range t.own {
@@ -98,10 +101,6 @@ func (p *Plane) finishLoading(t *table) {
 	}
 	p.noteOwing(t)
 	p.sum(t)
-	for _, i := range t.unindexed {
-		p.mark(t, t.find(t.row(int(i)).name), t.row(int(i)).marks)
-	}
-	t.unindexed = nil
 }
 
 // readEntry adds the row of an entry.
@@ -110,9 +109,6 @@ func (p *Plane) readEntry(t *table, at shelf.Offset, name Name, e shelf.Entry) {
 	r.marks = p.recall(Marks(e.Marks), e.Version, r.places)
 	if r.marks.has(earlier) && !p.mayBeTrue(e.Report) {
 		r.marks &= Own | earlier
-	}
-	if r.marks.has(keeper) && !e.Kept {
-		t.unindexed = append(t.unindexed, int32(t.size()))
 	}
 	r.marks &^= indexed
 	if e.Kept {
@@ -128,6 +124,14 @@ func (p *Plane) readEntry(t *table, at shelf.Offset, name Name, e shelf.Entry) {
 			t.own = append(t.own, int32(t.size()))
 		}
 	}
+	p.push(t, r, before)
+}
+
+// push adds a row. before is its report's last, or nil.
+func (p *Plane) push(t *table, r row, before *row) {
+	if t.ready && before != nil && isUndealt(before) {
+		t.undealt, r.told = t.undealt-1, before.told
+	}
 	t.push(r, p.wayOf(r))
 }
 
@@ -142,8 +146,9 @@ func (p *Plane) readNote(t *table, at shelf.Offset, note []byte) {
 		in.Fill(name[:])
 		if before := t.find(name); before != nil && before.marks.has(toAny) {
 			marks = p.recall(marks, version, before.places)&^indexed | before.marks&indexed
-			r := row{name: name, places: before.places, marks: marks, at: before.at}
-			t.push(r, p.wayOf(r))
+			if marks != before.marks { // Most of an earlier version's notes say nothing now.
+				p.push(t, row{name: name, places: before.places, marks: marks, at: before.at}, before)
+			}
 		}
 	case receiptNote:
 		receipt, _ := rules.ReadReceipt(t.epoch, in.Rest()) // It was verified before it was logged.

@@ -29,16 +29,17 @@ const (
 	Slow   Marks = 1 << (iota + 4) // it is beyond its holder's allowance
 	Late                           // its shelf was no longer recent when it came
 	Around                         // the next peer on its way was silent, so it takes every way that is as short
+	Dealt                          // it is from an earlier version, and has been dealt under this one
 
 	// These are worked out when a row is read.
 	indexed // it is in the store's index
 	keeper  // it is bound for this peer's committee
-	earlier // it was logged under an earlier version
+	earlier // it was logged under an earlier version, and is on no stream
 
 	ToKeepers = ToHome | ToTwin
 	toAny     = ToHome<<Choices - ToHome
 	onWire    = Own | Shared | toAny
-	logged    = onWire | Slow | Late | Around
+	logged    = onWire | Slow | Late | Around | Dealt
 )
 
 func toChoice(choice int) Marks { return ToHome << choice }
@@ -50,7 +51,7 @@ func (m Marks) has(any Marks) bool { return m&any != 0 }
 
 // covers says whether a row with these marks makes one with the others needless.
 func (m Marks) covers(other Marks) bool {
-	return other&^(Slow|Late)&^m == 0 && (other.has(Slow) || !m.has(Slow))
+	return other&^(Slow|Late|Dealt)&^m == 0 && (other.has(Slow) || !m.has(Slow)) && !m.has(earlier)
 }
 
 // join returns the marks of a row that stands for two. It is slow only if both are.

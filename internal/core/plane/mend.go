@@ -151,6 +151,7 @@ func (p *Plane) callForLevels() {
 		}
 		_, heard := p.levels[l.id]
 		wanted := l.mate && (max(p.vouched, e.latest()) > floor || e.Away != 0 || p.questioned()) || !heard && (l.onPath() && e.Own > floor || p.inheritsFrom(l.id))
+		wanted = wanted || l.onPath() && l.follower.call == 0 && e.Past > floor && p.inherits() // The last session may have ended while it was dealing.
 		last := calledAt(l.follower.call)
 		if wanted && (l.follower.call == 0 || p.now.Mono >= last+gap || last < sealed && sealed <= p.now.Mono) {
 			p.call(l)

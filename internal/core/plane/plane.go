@@ -127,6 +127,8 @@ type term struct {
 	releasing           *table // or nil
 	adoptedAt, polledAt time.Duration
 
+	dealer
+	recaller
 	sealer
 	held, unsigned flow.FIFO[held]
 	uncalled       bool
@@ -163,6 +165,7 @@ func (p *Plane) Adopt(now role.Moment, seat role.Seat) {
 		seat: seat, adoptedAt: now.Mono, committee: nowhere, vouched: Never, earlier: map[uint64]*rules.Version{},
 		wanting: map[Name]wanting{}, levels: map[roster.ID]level{}, floods: newFloods(),
 	}
+	p.recalls = map[roster.ID][]evidence.Item{}
 	p.beginEra()
 	p.takeSeat()
 	p.forgetTables()
@@ -188,6 +191,7 @@ func (p *Plane) takeSeat() {
 	p.turns = flow.NewBucket(1/sealEvery.Seconds(), 1)
 	p.extra = flow.NewBucket(params.ExtraTurns/float64(p.seat.Seats()), params.ExtraTurnBurst)
 	p.sealer.ration = ration{all: p.newRation(1), unearned: p.newRation(1), earned: map[roster.ID]int{}}
+	p.deals = flow.NewBucket(0, leastDealRate/4)
 	p.retries = flow.NewBucket(p.seat.PlannedMail(), PageRows)
 }
 
@@ -196,13 +200,14 @@ func (p *Plane) forgetTables() {
 	p.abandonRelease()
 	p.tables, p.loading, p.loaded, p.changed, p.grown = nil, nil, nil, nil, nil
 	p.owing, p.asking, p.timers = nil, map[Name]*ask{}, flow.Timers[*ask]{}
+	p.recalled = nil
 	p.goodPaths, p.failures = map[int]int{}, map[int]failures{}
 	for _, epoch := range p.Shelves.Epochs() {
 		t := &table{epoch: epoch}
 		if !p.Shelves.Damaged() {
 			t.summary = readSummary(p.Shelves.Summary(epoch), p.version())
 		}
-		p.tables = append(p.tables, t)
+		p.tables, p.undealtTo = append(p.tables, t), epoch
 		if t.unsaved > 0 || !p.summed(t) {
 			p.owing = append(p.owing, t)
 		}
@@ -284,6 +289,7 @@ func (p *Plane) tickSeated() {
 	if newBeat {
 		p.beatAt = p.now.Mono + beat
 		p.setFloodBudget()
+		p.setDealRate()
 		p.detour()
 		p.shareDetoured()
 		p.forgetWants()
@@ -291,6 +297,9 @@ func (p *Plane) tickSeated() {
 		p.planVisits()
 		p.planRelease()
 	}
+	p.work = max(p.work, p.budget()/leastLaneShare)
+	p.deal()
+	p.sendRecalls()
 	if p.newLevels || newBeat {
 		p.newLevels = false
 		p.mend()

@@ -9,7 +9,7 @@ import (
 )
 
 // isForeign says whether a row is of no use to the peer, once it has been handed over.
-func isForeign(r *row) bool { return r.marks.has(earlier) && !r.marks.has(Own|keeper) }
+func isForeign(r *row) bool { return r.marks.has(earlier|Dealt) && !r.marks.has(Own|keeper) }
 
 // mayRelease says whether the network has no more need of the peer's word on earlier versions, or the disk has more need of the room.
 func (p *Plane) mayRelease() bool {
@@ -32,7 +32,7 @@ func (p *Plane) handedOver(t *table) bool {
 // nextToRelease returns a shelf that has rows to release, or nil.
 func (p *Plane) nextToRelease() *table {
 	t, _ := lo.Find(p.tables, func(t *table) bool {
-		return t.foreign > 0 && t.unsaved == 0 && !p.recent(t.epoch) && p.summed(t) && p.handedOver(t)
+		return t.foreign > 0 && t.unsaved+t.undealt == 0 && !p.recent(t.epoch) && p.summed(t) && p.handedOver(t)
 	})
 	return t
 }

@@ -307,7 +307,7 @@ func (p *Plane) nextPage(l *link, lane Lane, at *progress) PackedPage {
 
 // owes is rule 1. It returns the marks with which a row goes down a link, and whether it is then on its first way.
 func (p *Plane) owes(l *link, r *row) (marks Marks, first bool) {
-	old := r.marks.has(earlier | Late)
+	old := r.marks.has(Dealt | Late)
 	switch {
 	case l.mate:
 		if r.marks.has(Own) && r.marks.has(toAny) {
@@ -352,5 +352,5 @@ func (p *Plane) serveLevel(l *link) {
 	p.checkDisk()
 	s.number++
 	s.answered = s.called
-	p.send(l, wire.Level, 0, LevelBody{s.nonce, s.number, s.called, p.statement}.Pack(), false)
+	p.send(l, wire.Level, 0, LevelBody{s.nonce, s.number, s.called, p.vouching(l)}.Pack(), false)
 }

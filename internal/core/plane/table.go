@@ -30,6 +30,7 @@ type summary struct {
 	whole   Cursor
 	unsaved int // own reports with no receipt
 	foreign int // rows that can be released
+	undealt int // reports of earlier versions that are on no stream yet
 	// followed has this peer's cursors in each neighbour's shelf, by link.index.
 	followed []Cursors
 }
@@ -42,8 +43,8 @@ type contents struct {
 	own      []int32 // the first rows of own reports that are sent
 	held     int     // own reports, sent or not
 	receipts map[Name]heldReceipt
-	// unindexed has the rows that were only carried, and are now bound for this peer's committee.
-	unindexed []int32
+	// The reports of the rows from dealtFrom on have been dealt.
+	dealtFrom int
 	// detoured is how many rows have been looked at for detours.
 	detoured int
 
@@ -110,7 +111,7 @@ func (p *Plane) read(epoch uint64, at shelf.Offset) (evidence.Report, bool) {
 }
 
 func (s summary) pack(version uint64) []byte {
-	b := s.whole.pack(appendNumbers(nil, version, uint64(s.end), uint64(s.unsaved), uint64(s.foreign)))
+	b := s.whole.pack(appendNumbers(nil, version, uint64(s.end), uint64(s.unsaved), uint64(s.foreign), uint64(s.undealt)))
 	for _, cursors := range s.followed {
 		b = cursors.pack(b)
 	}
@@ -123,7 +124,7 @@ func readSummary(b []byte, version uint64) summary {
 	if in.Uint64() != version {
 		return summary{}
 	}
-	s := summary{end: shelf.Offset(in.Uint64()), unsaved: in.Int(), foreign: in.Int(), whole: readCursor(in)}
+	s := summary{end: shelf.Offset(in.Uint64()), unsaved: in.Int(), foreign: in.Int(), undealt: in.Int(), whole: readCursor(in)}
 	for in.More() {
 		s.followed = append(s.followed, readCursors(in))
 	}

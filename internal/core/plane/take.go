@@ -30,6 +30,8 @@ func (p *Plane) Take(now role.Moment, from roster.ID, m wire.Message) (work para
 		return p.takeAsk(from, m)
 	case wire.Receipt:
 		return p.takeReceipt(m)
+	case wire.Recall:
+		return p.takeRecall(m)
 	case wire.Question:
 		return p.takeQuestion(m)
 	case wire.Answer:

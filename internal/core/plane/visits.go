@@ -27,28 +27,21 @@ func (p *Plane) HandsOver() bool {
 	return v.Previous != nil && v.Reach() >= leastVisitedReach && max(v.Roster.Len(), v.Previous.Len()) <= mostVisited
 }
 
-// creditOf returns a lane's. A new version has every link hand over at once, so that goes a page at a time.
-// All of it on its way would fill the peer's line, and heads would wait behind it.
-func (p *Plane) creditOf(lane Lane) int {
-	if r := p.seat.Rules.Roster; lane != FirstLane && r.Version > 1 && p.now.Epoch < r.FromEpoch+gentleEpochs {
-		return PageRows
-	}
-	return Credit
-}
-
 // inherits says whether this peer can be Level with all former members.
 func (p *Plane) inherits() bool {
 	return p.seated() && p.seat.Rules.Previous != nil && (p.HandsOver() || p.seat.Rules.Layout.Meshed())
 }
 
 // inheritsFrom says whether this peer lacks something that another may have from an earlier version.
+// It waits for the streams to bring most of that, unless the other has left, and may soon be gone.
 func (p *Plane) inheritsFrom(id roster.ID) bool {
 	if !p.inherits() || p.era().Past <= p.floor() {
 		return false
 	}
 	_, heard := p.levels[id]
 	_, was := p.seat.Rules.Previous.Key(id)
-	return was && !heard && id != p.seat.Self
+	_, stays := p.seat.Rules.Roster.Key(id)
+	return was && !heard && id != p.seat.Self && !(stays && p.dealsWindow())
 }
 
 // Visits returns the peers to link to, besides the neighbours. Output.Relink says when they change.

@@ -31,17 +31,20 @@ func (p *Plane) wayOf(r row) (w way) {
 	switch {
 	case r.marks.has(Slow):
 		w = wayByLane << SlowLane
-	case r.marks.has(earlier | Late):
+	case r.marks.has(earlier | Dealt | Late):
 		w = wayByLane << KeptLane
 	case r.marks.has(keeper):
 		w = wayByLane<<FirstLane | wayByLane<<KeptLane
 	default:
 		w = wayByLane << FirstLane
 	}
+	if r.marks.has(earlier) {
+		return w | wayOffPath
+	}
 	if r.marks.has(Own | Shared) {
 		w |= wayToMates
 	}
-	if r.marks.has(earlier | Around) {
+	if r.marks.has(Around) {
 		return w | ^(wayOffPath - 1)
 	}
 	onward := r.marks & toAny

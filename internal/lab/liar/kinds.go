@@ -58,6 +58,7 @@ var rulesByKind = withPlaneRules([wire.Kinds]*rule{
 	},
 	wire.HeadVotes: {hear: (*Liar).hearHeadVotes},
 
+	wire.Recall:   {}, // A liar who withholds rows does so on its streams.
 	wire.Question: {hear: func(l *Liar, p *plot, _ roster.ID, m *wire.Message) bool { return l.hearQuestion(p, *m) }},
 	wire.Answer:   {hear: func(l *Liar, _ *plot, _ roster.ID, m *wire.Message) bool { return l.hearAnswer(m) }},
 

@@ -77,6 +77,7 @@ var purposes = map[wire.Kind]Purpose{
 	wire.Fetch:       Fetches,
 	wire.Summary:     Comparisons,
 	wire.Inventory:   Vouchers,
+	wire.Recall:      Wants,
 	wire.Question:    Questions,
 	wire.Answer:      Answers,
 	wire.Heartbeat:   Heartbeats,
