@@ -3,6 +3,8 @@ package plane
 // This file decides what becomes of a row that a link has brought, and what a flood or a forgery costs that link.
 
 import (
+	"time"
+
 	"tallyfold.org/tallyfold/internal/core/params"
 )
 
@@ -97,7 +99,8 @@ func (p *Plane) takeNew(l *link, lane Lane, t *table, r Row) bool {
 }
 
 // shun stops following a liar. That is not for good, since an honest machine can flip a bit.
+// Liars who are caught together would come back together, each with its backlog, so the time varies.
 func (p *Plane) shun(l *link) {
 	l.suspicion.raise()
-	l.follower, l.suspicion.shunnedUntil = nil, p.now.Mono+params.Ban
+	l.follower, l.suspicion.shunnedUntil = nil, p.now.Mono+params.Ban+time.Duration(p.Random.Int64N(int64(params.Ban)))
 }

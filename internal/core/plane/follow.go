@@ -230,9 +230,13 @@ func (p *Plane) acknowledge(l *link, inSlot bool) {
 	ack := AckBody{Nonce: f.nonce, Number: f.number, Call: f.call}
 	var credit [Lanes]int
 	for lane := range Lanes {
-		credit[lane] = max(f.granted[lane], f.done[lane]+min(Credit, l.suspicion.credit(p.now.Mono)))
+		window := min(firstCredit+f.done[lane], l.suspicion.credit(p.now.Mono))
+		credit[lane] = max(f.granted[lane], f.done[lane]+window)
 		ack.Credit[lane] = uint64(credit[lane])
-		f.ackDue = f.ackDue || credit[lane] >= f.granted[lane]+Credit/4
+		if f.got[lane] < f.granted[lane] { // The server is not waiting yet.
+			window = Credit
+		}
+		f.ackDue = f.ackDue || credit[lane] >= f.granted[lane]+window/4
 	}
 	if inSlot || f.ackDue {
 		p.send(l, wire.Ack, 0, ack.Pack(), !f.ackDue)

@@ -3,6 +3,7 @@ package plane
 // This file keeps forgeries off the shelves, though most reports are not verified.
 
 import (
+	"math"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
@@ -42,6 +43,14 @@ func (s *suspicion) credit(now time.Duration) int {
 		return Credit
 	}
 	return min(Credit, PageRows+int(Credit*(now-s.shunnedUntil)/probation))
+}
+
+// wants returns how many reports it may be asked for at a time. After a forgery it must first bring a few true ones.
+func (s *suspicion) wants() int {
+	if s.left == 0 {
+		return math.MaxInt
+	}
+	return params.AlwaysSpotted + s.last - s.left
 }
 
 func (s *suspicion) raise() {

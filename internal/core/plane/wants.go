@@ -55,6 +55,9 @@ func (p *Plane) want(l *link, lane Lane, t *table, rows []Row) {
 		if asked && now < last.at+2*patience {
 			continue
 		}
+		if !asked && len(f.asked) >= l.suspicion.wants() {
+			continue
+		}
 		if asked {
 			l.slowUntil = now + params.Distrust
 		}
