@@ -97,7 +97,7 @@ func (p *Plane) checkDisk() {
 // repair rewrites the damaged shelves, or each start would find another loss. It says whether that is over, and all that followed from them forgotten.
 func (p *Plane) repair() bool {
 	for _, epoch := range p.Shelves.Spoilt() {
-		if !p.Shelves.Rewrite(epoch, func(shelf.Entry) bool { return true }) {
+		if !p.Shelves.Rewrite(epoch, func(shelf.Record) bool { return true }) {
 			return false
 		}
 	}

@@ -67,6 +67,21 @@ func (p *Plane) abandonRelease() {
 	}
 }
 
+// keeps says whether a record outlasts a release. A report's marks go with it, since each version adds a note of those.
+func (t *table) keeps(record shelf.Record) bool {
+	var name Name
+	switch note := record.Note; {
+	case note == nil:
+		name = NameOf(record.Entry.Report)
+	case len(note) > len(name) && note[0] == marksNote:
+		name = Name(note[len(note)-len(name):])
+	default:
+		return true
+	}
+	r := t.find(name)
+	return r == nil || !isForeign(r)
+}
+
 // release rewrites a part of one shelf.
 func (p *Plane) release() {
 	t := p.releasing
@@ -78,11 +93,7 @@ func (p *Plane) release() {
 		return
 	}
 	p.work = 0
-	kept := func(e shelf.Entry) bool {
-		r := t.find(NameOf(e.Report))
-		return r == nil || !isForeign(r)
-	}
-	if !p.Shelves.Rewrite(t.epoch, kept) {
+	if !p.Shelves.Rewrite(t.epoch, t.keeps) {
 		return
 	}
 	p.noteGrowth(t, 0) // Its followers' cursors no longer fit, so they are served it again, by name.

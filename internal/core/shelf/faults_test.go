@@ -111,11 +111,11 @@ func filled(steps int) (*rulestest.Log, *model) {
 	return log, m
 }
 
-func (m *model) rewrite(epoch uint64, keep func(shelf.Entry) bool) {
+func (m *model) rewrite(epoch uint64, keep func(shelf.Record) bool) {
 	var kept []shelf.Record
 	var at shelf.Offset
 	for _, r := range m.records[epoch] {
-		if r.Note != nil || keep(r.Entry) {
+		if keep(r) {
 			r.At, r.Next = at, at+r.Next-r.At
 			kept, at = append(kept, r), r.Next
 		}
@@ -126,7 +126,7 @@ func (m *model) rewrite(epoch uint64, keep func(shelf.Entry) bool) {
 
 func TestARewriteLeavesTheOldShelfOrTheNew(t *testing.T) {
 	log, m := filled(20000)
-	epoch, keep := m.floor, func(e shelf.Entry) bool { return e.Holder%3 > 0 }
+	epoch, keep := m.floor, func(r shelf.Record) bool { return r.Note != nil || r.Entry.Holder%3 > 0 }
 	s, sync := synced(log)
 	calls := 0
 	for ; !s.Rewrite(epoch, keep); calls++ {
@@ -167,7 +167,7 @@ func sum(lengths map[string]int64) (all int64) {
 func TestARewriteWaitsForADiskThatGivesErrors(t *testing.T) {
 	log, m := filled(300)
 	failing := &unreadable{Log: log}
-	s, all := open(failing), func(shelf.Entry) bool { return true }
+	s, all := open(failing), func(shelf.Record) bool { return true }
 	if failing.err = errors.New("input/output error"); s.Rewrite(0, all) {
 		t.Fatal("it is done with a shelf that it could not read")
 	}
@@ -229,7 +229,7 @@ func TestAChangedByteCostsAtMostItsRecord(t *testing.T) {
 				t.Fatalf("byte %d of %s costs %d records, or gives an old state; damaged: %v, spoilt: %v", at, name, lost, s.Damaged(), s.Spoilt())
 			}
 			for _, epoch := range s.Spoilt() {
-				for sync(); !s.Rewrite(epoch, func(shelf.Entry) bool { return true }); {
+				for sync(); !s.Rewrite(epoch, func(shelf.Record) bool { return true }); {
 					sync()
 				}
 			}

@@ -13,11 +13,11 @@ type draft struct {
 	known bool
 }
 
-// Rewrite replaces a shelf with a copy that has its notes, and those of its entries that keep accepts. Damaged records are left out.
+// Rewrite replaces a shelf with a copy that has those of its records that keep accepts. Damaged records are left out.
 //
 // Each call does a bounded part of the work, so call it until it is done. Meanwhile the shelf is as before, and may
 // grow. Then all its offsets have changed, and it has no summary. A crash leaves the old shelf or the new one.
-func (s *Store) Rewrite(epoch uint64, keep func(Entry) bool) (done bool) {
+func (s *Store) Rewrite(epoch uint64, keep func(Record) bool) (done bool) {
 	i, found := s.search(epoch)
 	if !found {
 		return true
@@ -50,7 +50,7 @@ func (s *Store) beginDraft(old *shelf) bool {
 }
 
 // copyOn says whether it has come to the end.
-func (s *Store) copyOn(old *shelf, keep func(Entry) bool) bool {
+func (s *Store) copyOn(old *shelf, keep func(Record) bool) bool {
 	d := old.draft
 	until := d.read + rewriteBytes
 	for raw := range s.records(&old.file, d.read) {
@@ -59,7 +59,7 @@ func (s *Store) copyOn(old *shelf, keep func(Entry) bool) bool {
 			return false
 		}
 		r, ok := raw.shelved()
-		if at := d.end; ok && (r.Note != nil || keep(r.Entry)) {
+		if at := d.end; ok && keep(r) {
 			if !s.write(&d.file, append(beginRecord(s.writing[:0], raw.kind), raw.body...)) {
 				return false
 			}
