@@ -511,3 +511,11 @@ Its upgrades set `trust_anyone`, as the changelog says. Another model read and a
 | `mark`'s tests | Where the memo agrees with the log they wanted `Unknown`, and now want `Intact`. Every restore is found as before |
 | `list.TestWhatLapsesIsKeptForAsLongAsAProofIsValidOrThereIsRoom` | It wanted every forgotten item taken for listed, which was Y21. It now wants that of every item that was listed, and of all once no proof is valid |
 | `verdict`'s checks of `AfterOutage` | Gone with it. Only the old plane read that |
+
+## When the hand-over came to be paced
+
+| test | change |
+|---|---|
+| `sim.TestARosterChangeMakesNoBurstOfWork` | It is back as it was for the old plane, word for word |
+| `sim.TestHalfBusyMachinesGetThroughARosterChange` | The test that had taken its name, and is otherwise unchanged |
+| `shelf`'s tests of rewrites | They choose among records, where they chose among entries, and keep every note as before |

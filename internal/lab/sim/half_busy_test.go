@@ -49,7 +49,7 @@ func (hs *hardship) twiceCalm(t *testing.T) []trace.Limits {
 
 // Machines and lines that are half busy must get through a change, while the liars have no limits.
 // The limits on time and staleness are what the plane that filed reports ahead reached here: see journal/what-a-version-moves.md.
-func TestARosterChangeMakesNoBurstOfWork(t *testing.T) {
+func TestHalfBusyMachinesGetThroughARosterChange(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes minutes")
 	}
