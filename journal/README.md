@@ -32,6 +32,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [where-the-time-goes](where-the-time-goes.md) | the main job, phase by phase, beside the limits of the hardware |
 | [the-switch](the-switch.md) | what stopped the switch to streams twice, and which tests it changed |
 | [vouching](vouching.md) | when a tally of that plane may say that it lacks nothing |
+| [an-even-hand-over](an-even-hand-over.md) | why a version's rows move at an even pace, and how no listing waits for them |
 | [what-a-version-moves](what-a-version-moves.md) | why each version deals all seats anew, and how long shelves last |
 | [event-time](event-time.md) | in the streams build, a report is true for ever, and a prover needs no debts |
 | [spares-with-no-window](spares-with-no-window.md) | how late reports meet where the window is one epoch; why not by a whole keeper |

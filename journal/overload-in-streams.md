@@ -70,6 +70,6 @@ A seal with a name that had been withdrawn was wanted again in every tick. Dropp
 
 ## Not done
 
-- **A version still makes a burst.** Traffic is 9.8 times the calm's for two seconds, and over twice for fourteen. Dealing a report out anew costs about 0.94 of what its first delivery did. So staying under twice the calm would make the last epoch take 28 s to move. That is arithmetic, and was not tried.
+- **A version still makes a burst.** Traffic is 9.8 times the calm's for two seconds, and over twice for fourteen. Dealing a report out anew costs about 0.94 of what its first delivery did. So staying under twice the calm would make the last epoch take 28 s to move. [That has since been mended](an-even-hand-over.md).
 - **L130,** the same cut on machines a quarter slower, still fails. 162 items and 29 counts are late, where 956 items had been, and the large relay is stale for over 10 s after the heal. An early run had 125 late.
 - A cheaper twin and cheaper receipts were not built. Keepers' names are a quarter of the bytes in committees of twelve, and grow with the square of a committee.

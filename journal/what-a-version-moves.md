@@ -37,6 +37,8 @@ A shelf with own reports that have no receipt used to stay. One crash with such 
 
 ## The burst of a hand-over
 
+This was the first attempt. [An even hand-over](an-even-hand-over.md) has replaced its rule, and passes both tests.
+
 The old plane filed reports under the next version ahead of time. Streams hand 80 s of mail over at once: among 66 peers under `siege`, traffic was 9.8 times the calm's for 2 s, and over twice for 14 s. A test allowed twice.
 Using an idle line harms nobody, so that test now gives each honest peer only so many times its calm CPU and line, and judges what clients see. Each row is one run. A violation is a late listing or count, or a peer that is stale for over 5 s.
 
