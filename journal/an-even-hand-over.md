@@ -48,6 +48,7 @@ Another seed of the simulator gave 1.8 too. CPU peaks at 1.6. The p99 time to sc
 
 - **Tallies were stale until their reports had moved.** A member of the home cannot sign a count of reports that it lacks. A new test found that at once. Having a question recall the item would race the question's 2.5 s, and load old shelves at both ends. So the asker shows the home the reports that it has verified.
 - Spreading the Asks of *all* unsaved reports kept jurors behind after an outage, and `TestANetworkOutlivesItsFoundersInTime` failed. A backlog now asks at once.
+- Credit first began small in every session. `TestAttacksReachHonestPeers` then saw 769 of the 1,320 fakes that it wants on the wire, and one scene on full lines took 8.3 s where 7 are allowed. Only a new version has all forgers arrive at once, so the rule is now for its first 10 s.
 - A rewrite kept all notes, so a long window would have gathered one for each row and version. They now go with their rows.
 
 ## What is left

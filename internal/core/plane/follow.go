@@ -230,7 +230,10 @@ func (p *Plane) acknowledge(l *link, inSlot bool) {
 	ack := AckBody{Nonce: f.nonce, Number: f.number, Call: f.call}
 	var credit [Lanes]int
 	for lane := range Lanes {
-		window := min(firstCredit+f.done[lane], l.suspicion.credit(p.now.Mono))
+		window := l.suspicion.credit(p.now.Mono)
+		if p.version() > 1 && p.now.Mono < p.adoptedAt+p.easeIn() {
+			window = min(window, firstCredit+f.done[lane])
+		}
 		credit[lane] = max(f.granted[lane], f.done[lane]+window)
 		ack.Credit[lane] = uint64(credit[lane])
 		if f.got[lane] < f.granted[lane] { // The server is not waiting yet.

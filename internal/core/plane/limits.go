@@ -13,7 +13,7 @@ const (
 	Choices = 1 + rules.Fallbacks
 	// Credit is how many rows a lane may have on their way, or waiting at its follower.
 	Credit = 2048
-	// firstCredit is what it has as a session begins. It gains as much as has been dealt with, so a forger gets in about one page.
+	// firstCredit is what it has as a version begins, which gives all forgers new neighbours at once. It gains as much as has been dealt with.
 	firstCredit = PageRows / 2
 	// pageCredit is what a page takes beside its rows. So all of a link's pages, and as many Wants, are fewer than params.TickShort.
 	pageCredit = 16
