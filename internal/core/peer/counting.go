@@ -81,7 +81,9 @@ func (p *Peer) start() plane.Start {
 		return plane.FirstRun
 	case p.cfg.Rebooted:
 		return plane.Rebooted
-	case !p.cfg.Wiped && !p.cfg.Intact:
+	case p.cfg.Intact:
+		return plane.Resumed
+	case !p.cfg.Wiped:
 		return plane.Copied
 	}
 	return plane.Intact

@@ -17,6 +17,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
@@ -37,6 +39,7 @@ const (
 	Copied         // none had when the folder was copied
 	Rebooted       // the whole disk may be a snapshot
 	Restored       // it is an old copy
+	Resumed        // it is known to have all that the last run synced
 )
 
 // Links is what the plane needs to know of them.
@@ -142,7 +145,8 @@ func New(cfg Config) *Plane {
 	p.suspicions = map[roster.ID]*suspicion{}
 	p.recallStatement()
 	if len(p.statement.Eras) > 0 {
-		p.era().Away, p.era().Missed = Never, Never
+		e := p.era()
+		e.Away, e.Missed = lo.Ternary(p.Start == Resumed, max(e.Away, cutOff), Never), Never
 	}
 	p.saveStatement()
 	return p

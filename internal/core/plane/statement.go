@@ -36,7 +36,7 @@ type Era struct {
 	Past uint64
 	// Before Doubt, those two hold only if its disk is no snapshot.
 	Doubt uint64
-	// Away is 0 once the peer has caught up. After a start it is the next epoch, and says as much as Doubt, but only for some epochs.
+	// Away is 0 once the peer has caught up. After a start whose disk may be old it is the next epoch, and says as much as Doubt, but only for some epochs.
 	Away uint64
 	// From Missed on, no absence of its own or of a mate has kept from it a saved report that it would keep or carry.
 	Missed uint64

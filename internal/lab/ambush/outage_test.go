@@ -185,3 +185,14 @@ func TestASnapshotRevivesNoOldVersionAmongThreeThatHaveAuthoritiesToAsk(t *testi
 	w.attended = true
 	w.forgetAHandover(w.backup(1, false))
 }
+
+func TestTalliesAreSoonWholeAfterAllHaveCrashedThoughOneStaysAway(t *testing.T) {
+	w := newTown(t, 7, time.Minute, withAnHour)
+	item, back := w.item(evidence.Claim), span(0, 6)
+	w.save(item, 1, 6)
+	w.kill(w.Roster.IDs()...)
+	w.run(30 * time.Second)
+	w.restart(back...)
+	w.run(15 * time.Second)
+	w.needTally(0, item, 2)
+}
