@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -21,6 +23,7 @@ type link struct {
 
 	up    bool
 	phase time.Duration // of its slot, in the beat
+	waits int           // how many round trips later that comes
 	slot  int64         // the number of the last one
 
 	server   *server   // or nil
@@ -50,6 +53,7 @@ func (p *Plane) newLink(id roster.ID) *link {
 	if !l.mate && p.seated() {
 		l.phase = slotOf(p.seat.Router.Place.Seat)
 	}
+	l.waits = lo.Ternary(l.mate, 0, 1)
 	p.links[id] = l
 	return l
 }
@@ -75,6 +79,9 @@ func (p *Plane) layLinks() {
 	for index, id := range slices.Compact(ids) {
 		l := p.newLink(id)
 		l.index = index
+		if !l.mate { // So does each later carrier, or a report would wait for a beat at every hop.
+			l.waits += layout.Stage(p.committee, l.committee)
+		}
 		p.streams = append(p.streams, l)
 	}
 }
@@ -110,11 +117,8 @@ func (p *Plane) LinkDown(id roster.ID) {
 
 // turn says whether a link's slot has come.
 func (p *Plane) turn(l *link) bool {
-	last, phase := l.slot, l.phase
-	if !l.mate { // A round trip has a wait for a tick at each end.
-		phase += min(p.now.RoundTrip+params.Tick/2, beat/2)
-	}
-	l.slot = (p.now.Wall.UnixNano() - int64(phase)) / int64(beat)
+	last, hop := l.slot, min(p.now.RoundTrip+params.Tick/2, beat/2) // A round trip has a wait for a tick at each end.
+	l.slot = (p.now.Wall.UnixNano() - int64(l.phase+time.Duration(l.waits)*hop)) / int64(beat)
 	return l.slot != last
 }
 

@@ -29,6 +29,18 @@ func (l *Layout) Toward(from, to int) int {
 	return next
 }
 
+// Stage orders the steps between adjacent committees, from 0. Each step of a path has a higher one than the last.
+func (l *Layout) Stage(from, to int) int {
+	digit := 0
+	for a, b := from/l.radix, to/l.radix; a != b; a, b = a/l.radix, b/l.radix {
+		digit++
+	}
+	if to < from {
+		return digit
+	}
+	return 2*(l.hops-1) - digit
+}
+
 // Before returns the last committee but one on the way from one to another.
 func (l *Layout) Before(from, to int) int {
 	for next := l.Toward(from, to); next != to; next = l.Toward(from, to) {

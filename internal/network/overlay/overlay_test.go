@@ -106,3 +106,19 @@ func TestPathsAreShortLinkedAndDisjoint(t *testing.T) {
 		}
 	})
 }
+
+func TestTheStagesOfAPathRise(t *testing.T) {
+	each(t, func(t *testing.T, l *overlay.Layout, sizes roster.Sizes) {
+		for from := range l.Committees() {
+			for to := range l.Committees() {
+				for at, last := from, -1; at != to; at = l.Toward(at, to) {
+					stage := l.Stage(at, l.Toward(at, to))
+					if stage <= last || stage > 2*(sizes.Hops-1) {
+						t.Fatalf("from %d to %d, the step from %d has stage %d after %d", from, to, at, stage, last)
+					}
+					last = stage
+				}
+			}
+		}
+	})
+}
