@@ -86,7 +86,7 @@ func TestBusyMachinesRecoverFromAnOverload(t *testing.T) {
 	playBusy(t, true)
 }
 
-// playBusy is the run at 5,000 processes, made small: two hops, first proofs that are offered, and nodes that share cores.
+// playBusy is the run at 5,000 processes, made small: two hops, long first proofs, and nodes that share cores.
 func playBusy(t *testing.T, slowed bool) {
 	hs := newHardship(t, "steady", workload.Options{
 		Nodes: 108, Epoch: 20 * time.Second, Epochs: 4, Popular: 0.47,

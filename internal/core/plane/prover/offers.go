@@ -77,10 +77,11 @@ func (p *Prover) prove(now role.Moment, d dossier, next plan, juries func(uint64
 	}
 	w.offer = offer{payers: slices.Sorted(slices.Values(payers)), juryEpoch: jury.Epoch}
 	out, m := letter{watch: w, unverified: rowsOf(next.named)}, wire.Message{}
-	if unasked && !loud && len(out.unverified)*evidence.Bytes <= params.LongBytes {
+	long := lo.Ternary(next.first, params.LongFirstBytes, params.LongBytes)
+	if unasked && !loud && len(out.unverified)*evidence.Bytes <= long {
 		m = v.Message(proofWith(w.item, next.CountedIn, out.unverified), jury.Epoch)
 	}
-	if m.Body == nil || len(m.Body) > params.LongBytes {
+	if m.Body == nil || len(m.Body) > long {
 		m, out.unverified = p.offerOf(w, next), nil
 	}
 	m.Lazy, m.Loud = !next.urgent(), loud
