@@ -10,6 +10,7 @@ package check
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -48,6 +49,15 @@ func Run(h *history.History) *Result {
 	r.checkWithheld(res)
 	r.checkUnexplained(res)
 	r.measure(res)
+	return res
+}
+
+// Times is the part of Run that gives the result its Flags, FlagS and ScoreS. It is no verdict.
+func Times(h *history.History) *Result {
+	res := new(Result)
+	newRun(h).checkPopular(res)
+	owed := summarize(slices.DeleteFunc(slices.Clone(res.Flags), func(f Flag) bool { return f.Apart }))
+	res.Summary.FlagS, res.Summary.ScoreS = owed.FlagS, owed.ScoreS
 	return res
 }
 

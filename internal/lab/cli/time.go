@@ -22,7 +22,7 @@ Give the history of a run with --timed, or one for each of its machines.`,
 			if err != nil {
 				return err
 			}
-			return timing.Write(cmd.OutOrStdout(), h, check.Run(h))
+			return timing.Write(cmd.OutOrStdout(), h, check.Times(h))
 		},
 	}
 }
