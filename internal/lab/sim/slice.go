@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/lab/gateways"
 	"tallyfold.org/tallyfold/internal/lab/trace"
@@ -28,7 +29,14 @@ type SliceOptions struct {
 	Workload string // one of SliceWorkloads
 	Scheme   string // of all mail; stamp if it is empty
 	Seed     uint64
-	// From is how far into a five-minute epoch the peers start, and For how long mail then comes.
+	// Epoch is five minutes if it is 0. Window and Trust are as in a trace's header.
+	Epoch, Window time.Duration
+	Trust         string
+	// Traced has the campaigns be as many, as large and as long as in the lab's workloads, and not as the roster plans.
+	Traced bool
+	// Fakes is the items that each lying stand-in claims in a second.
+	Fakes float64
+	// From is how far into an epoch the peers start, and For how long mail then comes.
 	From, For time.Duration
 	// Overtime is for how much longer than the lease the other load may go on, while a popular item is unlisted or miscounted.
 	// That tells a late item from a lost one; the gain has no figure. It is off because a run then takes longer. Set it to
@@ -40,7 +48,7 @@ type SliceOptions struct {
 	Junk float64
 	// CustomSizes is as in a trace's header.
 	CustomSizes map[string]int
-	Calm        bool // as in Options
+	Calm, Sites bool // as in Options
 	Progress    func(stage string)
 }
 
@@ -75,7 +83,8 @@ type slice struct {
 	running []*node
 	liars   []int // of those
 
-	juries map[uint64][]*rules.Jury
+	juries  map[uint64][]*rules.Jury
+	rations map[int]*flow.Ration // by committee, as its provers have it
 	audit
 }
 
@@ -105,7 +114,14 @@ func newSlice(o SliceOptions) (*slice, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := trace.Header{Nodes: o.Nodes, Epoch: sliceEpoch.Seconds(), Schemes: []string{scheme.String()}, CustomSizes: o.CustomSizes}
+	if o.Trust != "" && (o.Trust != trace.DefaultTrust || scheme != evidence.Claim) {
+		return nil, fmt.Errorf("a slice takes no trust but %q, and that only with claims: its stamps have one source", trace.DefaultTrust)
+	}
+	o.Epoch = cmp.Or(o.Epoch, sliceEpoch)
+	h := trace.Header{
+		Nodes: o.Nodes, Epoch: o.Epoch.Seconds(), Window: o.Window.Seconds(), Trust: o.Trust,
+		Schemes: []string{scheme.String()}, CustomSizes: o.CustomSizes,
+	}
 	keys := rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "tallylab scale %d", o.Seed)))
 	signatures, draws := newSignatures(), new(stockDraws)
 	signatures.real = draws // No checker outside reads them.
@@ -124,13 +140,16 @@ func newSlice(o SliceOptions) (*slice, error) {
 	w.gateways = gateways.New(w.signer, founded.TicketSecret, founded.Sources...)
 	w.buildMachines(1)
 	w.gatherLiars()
-	if !o.Calm { // A round trip takes 100 ms on average.
+	if o.Sites {
+		w.weather = threeSites
+	} else if !o.Calm { // A round trip takes 100 ms on average.
 		w.weather = weather{jitter: time.Millisecond, loss: 0.01, sync: 20 * time.Millisecond}
 		for _, n := range w.nodes {
 			n.distance, n.clockError = w.between(0, 50*time.Millisecond), w.between(-clock.Skew/10, clock.Skew/10)
 		}
 	}
 	s := &slice{world: w, SliceOptions: o, scheme: scheme, draws: draws, runs: map[int]bool{}, juries: map[uint64][]*rules.Jury{}}
+	s.rations = map[int]*flow.Ration{}
 	s.rules = &rules.Version{Genesis: founded.Genesis, Network: w.signer, Roster: founded.Roster, Layout: w.layout(w.signer.ID, founded.Roster)}
 	s.byItem, s.epochs = map[evidence.Item]*auditedItem{}, map[roster.ID]uint64{}
 	w.standIns = newStandIns(s)
@@ -141,7 +160,7 @@ func newSlice(o SliceOptions) (*slice, error) {
 func (s *slice) choose() error {
 	layout, taken := s.rules.Layout, map[int]bool{}
 	var jury *rules.Jury
-	for epoch := uint64(1); epoch <= s.founded.Genesis.EpochAt(dawn.Add(s.For+sliceDrain+s.Overtime+time.Minute)); epoch++ {
+	for epoch := uint64(1); epoch <= s.founded.Genesis.EpochAt(dawn.Add(s.For+sliceDrain+s.Overtime+min(time.Minute, s.Epoch/2))); epoch++ {
 		for _, j := range s.juriesOf(epoch) {
 			for _, c := range j.Committees {
 				taken[c], s.runs[c] = true, s.runs[c] || j.Index == 0
@@ -167,6 +186,8 @@ func (s *slice) choose() error {
 		n.standIn, n.disk, s.running = false, memfs.New(), append(s.running, n)
 		if n.liar {
 			s.liars = append(s.liars, int(n.id))
+		} else {
+			n.core = &coreClock{draws: s.draws}
 		}
 	}
 	if 2*len(s.running) > s.Nodes {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -24,6 +25,9 @@ type SliceResult struct {
 	Flag         Delays `json:"flag_s"`
 	FlagAtTarget Delays `json:"flag_at_target_s"`
 	FromProof    Delays `json:"from_proof_s"`
+	// Score and ScoreFromProof are as Flag and FromProof, but until they call it certified.
+	Score          Delays `json:"score_s"`
+	ScoreFromProof Delays `json:"score_from_proof_s"`
 	// Miscounted is how many listed items' counts were not within 25% by the end, which is before their deadlines.
 	Miscounted int `json:"miscounted"`
 	Rare       int `json:"rare_items"`
@@ -52,7 +56,11 @@ type Delays struct {
 type Cost struct {
 	ReceivedKB float64 `json:"rx_kb_s"`
 	SentKB     float64 `json:"tx_kb_s"`
+	Frames     float64 `json:"frames_sent_s"`
+	// CPUPercent is by the price list. Expected has the time that the core's own code took here, in place of its price.
+	// So that alone differs between runs and machines.
 	CPUPercent float64 `json:"cpu_percent"`
+	Expected   float64 `json:"expected_cpu_percent"`
 	// KindsKB and Dropped are for the first of them, since its start: bytes by kind of message, and losses by queue.
 	KindsKB map[string]float64 `json:"kinds_kb_s"`
 	Dropped map[string]uint64  `json:"dropped,omitempty"`
@@ -76,6 +84,7 @@ type auditedItem struct {
 	reported            map[roster.ID]evidence.Report
 	saved               []roster.ID
 	popularAt, listedAt time.Duration
+	scoredAt            time.Duration
 }
 
 func (a *audit) follow(item evidence.Item, holders int) *auditedItem {
@@ -97,21 +106,31 @@ func (s *slice) watchers() []*node {
 	})
 }
 
+// mostHave says whether 95% of some peers have an item.
+func mostHave(peers []*node, item evidence.Item, find func(*list.List, evidence.Item) (list.Entry, bool)) bool {
+	lacking := 0
+	for _, n := range peers {
+		if _, has := find(n.process.machine.List(), item); !has {
+			lacking++
+		}
+		if 20*lacking > len(peers) {
+			return false
+		}
+	}
+	return true
+}
+
 // watch notes which items have been listed, and checks promise 4.
 func (s *slice) watch() {
 	watchers := s.watchers()
 	s.unlisted = slices.DeleteFunc(s.unlisted, func(f *auditedItem) bool {
-		lacking := 0
-		for _, n := range watchers {
-			if _, listed := n.process.machine.List().Lookup(f.item); !listed {
-				lacking++
-			}
-			if 20*lacking > len(watchers) {
-				return false
-			}
+		if f.scoredAt == 0 && mostHave(watchers, f.item, (*list.List).Certified) {
+			f.scoredAt = s.now
 		}
-		f.listedAt = s.now
-		return true
+		if f.scoredAt != 0 && mostHave(watchers, f.item, (*list.List).Lookup) {
+			f.listedAt = s.now
+		}
+		return f.listedAt != 0
 	})
 	for _, n := range s.running {
 		if n.liar || n.process == nil {
@@ -149,7 +168,9 @@ func (s *slice) measure(length time.Duration) map[string]Cost {
 			for _, n := range nodes {
 				c.ReceivedKB += weight * float64(n.received) / 1000
 				c.SentKB += weight * float64(n.sent) / 1000
+				c.Frames += weight * float64(n.core.frames)
 				c.CPUPercent += weight * n.cpuTime().Seconds() * 100
+				c.Expected += weight * (n.cpuTime() + n.core.unpriced()).Seconds() * 100
 			}
 			costs[role] = c
 		}
@@ -166,7 +187,7 @@ func (s *slice) measure(length time.Duration) map[string]Cost {
 func tenths(x float64) float64 { return math.Round(10*x) / 10 }
 
 func (c Cost) detailed(p *process) Cost {
-	c = Cost{tenths(c.ReceivedKB), tenths(c.SentKB), tenths(c.CPUPercent), map[string]float64{}, map[string]uint64{}}
+	c = Cost{tenths(c.ReceivedKB), tenths(c.SentKB), math.Round(c.Frames), tenths(c.CPUPercent), tenths(c.Expected), map[string]float64{}, map[string]uint64{}}
 	status, seconds := p.machine.Status(p.now()), min(p.now().Mono, p.world.Now()).Seconds()
 	for name, count := range status.Counters {
 		if kind, found := strings.CutPrefix(name, "received_bytes_"); found && float64(count) > 100*seconds {
@@ -186,6 +207,13 @@ func (s *slice) judge(costs map[string]Cost) *SliceResult {
 	r.Jurors, r.Pathless = len(s.juriesOf(1)[0].Jurors), s.pathless
 	r.StaleShare = math.Round(1e4*float64(s.staleLooks)/float64(s.looks)) / 1e4
 	delays, asking := map[*Delays][]float64{}, 0
+	note := func(group *Delays, from, to time.Duration) {
+		if to == 0 {
+			to = s.now
+			group.Unlisted++
+		}
+		delays[group] = append(delays[group], max(0, to-from).Seconds())
+	}
 	for i, f := range s.followed {
 		group := &r.FromProof
 		if f.holders > 0 {
@@ -203,11 +231,13 @@ func (s *slice) judge(costs map[string]Cost) *SliceResult {
 		if f.popularAt == 0 {
 			continue
 		}
-		if f.listedAt == 0 {
-			f.listedAt = s.now
-			group.Unlisted++
+		note(group, f.popularAt, f.listedAt)
+		switch group {
+		case &r.Flag:
+			note(&r.Score, f.popularAt, f.scoredAt)
+		case &r.FromProof:
+			note(&r.ScoreFromProof, f.popularAt, f.scoredAt)
 		}
-		delays[group] = append(delays[group], max(0, f.listedAt-f.popularAt).Seconds())
 	}
 	for group, times := range delays {
 		slices.Sort(times)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/network/sig/sigtest"
@@ -22,6 +23,7 @@ type stockDraws struct {
 	wanted *evidence.Ticket // set while a stand-in draws
 	stock  []stocked        // by ticket
 	passes map[sig.Draw]bool
+	took   time.Duration // of real CPU time
 }
 
 type stocked struct {
@@ -31,6 +33,7 @@ type stocked struct {
 
 // Draw returns a true draw, or else the stock's nearest at or below the wanted ticket.
 func (d *stockDraws) Draw(k *sig.PrivateKey, message []byte) sig.Draw {
+	defer d.time(threadTime())
 	if d.wanted == nil {
 		return d.Backend.Draw(k, message)
 	}
@@ -49,5 +52,8 @@ func (d *stockDraws) Draw(k *sig.PrivateKey, message []byte) sig.Draw {
 
 // VerifyDraw takes true draws, and the stock's.
 func (d *stockDraws) VerifyDraw(s sig.Signed) bool {
+	defer d.time(threadTime())
 	return d.passes[sig.Draw(s.Signature)] || d.Backend.VerifyDraw(s)
 }
+
+func (d *stockDraws) time(from time.Duration) { d.took += threadTime() - from }

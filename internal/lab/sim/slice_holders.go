@@ -1,6 +1,6 @@
 package sim
 
-// This file has the stand-ins as holders, in what both counting planes share.
+// This file has the stand-ins as holders, and the mail that they only pass on.
 
 import (
 	"math"
@@ -9,7 +9,9 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/lab/history"
+	"tallyfold.org/tallyfold/internal/lab/workload"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -21,12 +23,17 @@ func (s *slice) singles(expected float64) {
 		toHome, toTwin := s.passesLoaded(from, assigned.Home), s.passesLoaded(from, assigned.Committee(1))
 		switch {
 		case !toHome && !toTwin, slices.Contains(s.loaded, from): // Those are fed.
+		case s.Traced && s.keptByLoaded(assigned) && s.chance(workload.CampaignShare): // Campaigns bring those.
 		case s.runs[from]:
 			s.post(s.nodes[holder], []history.Item{named(item)})
 		default:
 			s.single(s.stamp(item, holder, s.rules.Rate()), toHome)
 		}
 	}
+}
+
+func (s *slice) keptByLoaded(a rules.Assignment) bool {
+	return slices.Contains(s.loaded, a.Home) || slices.Contains(s.loaded, a.Committee(1))
 }
 
 // about rounds up or down by chance, so as to be right on average.
@@ -51,6 +58,13 @@ func (s *slice) stamp(item evidence.Item, holder roster.ID, share float64) evide
 }
 
 func (s *slice) retry(tries int) time.Duration {
-	const roundTrip = 3 * params.Tick
-	return params.Retry(sliceEpoch, s.rules.Layout.Hops(), roundTrip, tries)
+	return params.Retry(s.Epoch, s.rules.Layout.Hops(), s.roundTrip(), tries)
+}
+
+// roundTrip is about what a node would measure.
+func (s *slice) roundTrip() time.Duration {
+	if s.Calm {
+		return 2 * params.Tick
+	}
+	return 3 * params.Tick
 }

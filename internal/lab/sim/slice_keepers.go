@@ -50,7 +50,7 @@ func (r *standIns) keep(b *bound, committee int, delay time.Duration) {
 		r.spreadRow(b, plane.ToHome, committee)
 		if len(r.kept[at]) == r.rules.Roster.Sizes.Need {
 			reports := slices.SortedFunc(maps.Values(r.kept[at]), rules.InProofOrder)
-			r.after(params.BatchEvery(sliceEpoch)/2, func() { r.proveAsKeeper(committee, reports, 1) })
+			r.after(params.BatchEvery(r.Epoch)/2, func() { r.proveAsKeeper(committee, reports, 1) })
 		}
 	})
 }
@@ -58,7 +58,7 @@ func (r *standIns) keep(b *bound, committee int, delay time.Duration) {
 // proveAsKeeper has a twin or a spare prove what the home has left unlisted. Liars may be on every path between them.
 func (r *standIns) proveAsKeeper(committee int, reports []evidence.Report, tries int) {
 	if item := reports[0].Item; r.listed[item] == 0 {
-		r.sendProof(committee, rules.Proof{Item: item, CountedIn: r.epoch(), Reports: reports})
+		r.sendProof(committee, rules.Proof{Item: item, CountedIn: r.epoch(), Reports: reports}, false)
 		r.after(r.retry(tries), func() { r.proveAsKeeper(committee, reports, tries+1) })
 	}
 }

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/core/flow"
-	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -64,21 +62,19 @@ func (s *slice) atRate(perSecond float64, do func()) {
 
 func (s *slice) startLoad() {
 	sizes, liars := s.rules.Roster.Sizes, float64(s.Nodes)/3
-	mail, ration := float64(s.Nodes*sizes.PlannedMail), map[int]*flow.Ration{}
-	s.den.Attack(trace.Line{Attack: trace.Flood, By: s.liars})
+	mail := float64(s.Nodes * sizes.PlannedMail)
+	s.startFlood()
 	switch s.Workload {
 	case "failures":
 		s.planFailures()
 	case "junk":
 		mail += liars * s.Junk
-		s.atRate(liars*s.Junk/float64(sizes.Threshold()*sizes.Juries), func() {
-			s.prove(s.newProof(plain), s.draw(sizes.Need, isLiar), 1, ration)
-		})
+		s.atRate(liars*s.Junk/float64(sizes.Threshold()*sizes.Juries), func() { s.proveJunk(sizes.Need, false) })
 	case "junk-aimed":
 		s.aimJunk(liars * s.Junk * s.rules.Rate())
 	}
 	s.every(time.Millisecond, func() { s.singles(mail * s.rules.Rate() / 1000) })
-	s.atRate(float64(sizes.PlannedListings)/float64(sizes.Juries), func() { s.campaignElsewhere(ration) })
+	s.startCampaigns()
 	for _, n := range s.running {
 		if slices.Contains(s.loaded, s.committeeOf(n.id)) {
 			s.feed(n)
@@ -196,102 +192,6 @@ func (s *slice) hasHonestPath(from, to int) bool {
 
 func (s *slice) bury(item evidence.Item) {
 	s.den.Attack(trace.Line{Attack: trace.Bury, Item: named(item).Fingerprint, By: s.liars})
-}
-
-// newProof returns one without reports, of an item whose jury runs and whose home does not.
-func (s *slice) newProof(mark byte) rules.Proof {
-	return rules.Proof{Item: s.itemWhere(mark, func(a rules.Assignment) bool { return a.Jury == 0 && !s.runs[a.Home] }), CountedIn: s.epoch()}
-}
-
-// campaignElsewhere has stand-ins prove an item, and then recount it. Sizes follow Zipf's law, and liars bury half.
-func (s *slice) campaignElsewhere(rations map[int]*flow.Ration) {
-	sizes, proof := s.rules.Roster.Sizes, s.newProof(oneOf(s.world, plain, buried))
-	if proof.Item.Fingerprint()[0] == buried {
-		s.bury(proof.Item)
-	}
-	if s.Now() > warmUp && s.Now() < s.For {
-		s.follow(proof.Item, 0).popularAt = s.now
-	}
-	s.prove(proof, s.draw(sizes.Need, isHonest), 1, rations)
-	reports := int(min(float64(sizes.Need)/s.random.Float64(), float64(s.Nodes)/4*s.rules.Rate()))
-	s.after(2*params.BatchEvery(sliceEpoch), func() {
-		_, enough := s.rules.Count(min(reports, sizes.Sample), math.MaxUint32)
-		if enough > sizes.Need && s.standIns.listed[proof.Item] > 0 {
-			s.prove(proof, s.draw(enough, isHonest), min(1, float64(sizes.Sample)/float64(reports)), rations)
-		}
-	})
-}
-
-// prove does as the provers of a committee do, until the item is listed. The holders' tickets are in the lowest share of the sample.
-func (s *slice) prove(proof rules.Proof, holders []roster.ID, share float64, rations map[int]*flow.Ration) {
-	sizes, layout, home := s.rules.Roster.Sizes, s.rules.Layout, s.rules.Assign(proof.Item).Home
-	proof.CountedIn = s.epoch()
-	for _, holder := range holders {
-		proof.Reports = append(proof.Reports, s.stamp(proof.Item, holder, share*s.rules.Rate()))
-	}
-	// The committee's ration sees one jury's share of its proofs, so it has that share of the allowance, and of the names.
-	if rations[home] == nil {
-		planned := 2 * float64(sizes.PlannedListings) / float64(layout.Committees()*sizes.Juries)
-		rations[home] = flow.NewRation(planned, s.Nodes/sizes.Juries, sizes.Need, sliceEpoch)
-	}
-	for i, holder := range holders {
-		holders[i] = holder/roster.ID(3*sizes.Juries)*3 + holder%3
-	}
-	ration, count := rations[home], s.rules.EntryOf(proof).Count
-	var try func(tries int)
-	try = func(tries int) {
-		if s.standIns.listed[proof.Item] >= count {
-			return
-		}
-		s.after(s.retry(tries), func() { try(tries + 1) })
-		if first := tries == 1 && len(holders) == sizes.Need; first || ration.Admits(s.now, ration.Price(s.now, holders)) {
-			ration.Charge(s.now, holders)
-			if s.sendProof(home, proof); tries > 1 { // The twin has the reports too, and proves what stays unlisted.
-				s.sendProof(s.rules.Assign(proof.Item).Committee(1), proof)
-			}
-		}
-	}
-	try(1)
-}
-
-func (s *slice) sendProof(home int, proof rules.Proof) {
-	m := s.rules.Message(proof, s.epoch())
-	if len(m.Body) > params.LongBytes {
-		held := new(m)
-		s.standIns.offered[proof.Item] = held
-		s.after(s.retry(1), func() {
-			if s.standIns.offered[proof.Item] == held {
-				delete(s.standIns.offered, proof.Item)
-			}
-		})
-		m = s.rules.OfferOf(proof, s.epoch())
-	}
-	for _, id := range s.juriesOf(s.epoch())[0].Jurors {
-		juror, _ := s.rules.Layout.Place(id)
-		member := s.rules.Layout.At(home, juror.Seat)
-		s.standIns.carry(m.Along(juror.Seat, member, id), member)
-	}
-}
-
-// aimJunk has liars report true items of the target committee, a few dozen at a time and each on one path.
-// Many liars hold each item, since aiming one takes the simulator a hash for each committee.
-func (s *slice) aimJunk(reportsPerSecond float64) {
-	items := make([]evidence.Item, 32)
-	renew := func(i int) {
-		items[i] = s.itemWhere(plain, func(a rules.Assignment) bool { return a.Home == s.target })
-	}
-	for i := range items {
-		renew(i)
-	}
-	s.atRate(s.Junk, func() { renew(s.random.IntN(len(items))) })
-	s.atRate(reportsPerSecond/float64(len(items)), func() {
-		liar, path := s.draw(1, isLiar)[0], s.random.IntN(s.rules.Layout.Paths())
-		var reports []evidence.Report
-		for _, item := range items {
-			reports = append(reports, s.stamp(item, liar, s.rules.Rate()))
-		}
-		s.standIns.sendJunk(liar, path, reports)
-	})
 }
 
 // planFailures adds every attack on committees and juries, a hot item, a restart of 5% of all peers, and a peer that is cut off.

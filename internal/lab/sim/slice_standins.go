@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/feed"
 	"tallyfold.org/tallyfold/internal/core/gossip"
@@ -18,7 +20,7 @@ import (
 )
 
 // standIns is a model of all the peers that do not run. They keep up their links to those that do, carry
-// messages along paths, and spread updates. As holders they are in slice_holders.go, as provers in slice_load.go, and as witnesses in slice_heads.go.
+// messages along paths, and spread updates. As holders they are in slice_holders.go, as provers in slice_campaigns.go, and as witnesses in slice_heads.go.
 //
 // Those that lie drop all updates, and whatever concerns a buried item.
 type standIns struct {
@@ -43,6 +45,9 @@ type standIns struct {
 	awaiting map[[32]byte]*sentReport
 	batched  map[[32]byte]bool
 	offered  map[evidence.Item]*wire.Message // proofs
+	// dockets has, by jury, the entries that running peers await from stand-ins, and heard the highest counts of those.
+	dockets map[int][]rules.Entry
+	heard   map[evidence.Item]int
 	keepers
 }
 
@@ -61,6 +66,7 @@ func newStandIns(s *slice) *standIns {
 		slice: s, process: &process{world: s.world}, endOf: map[[2]roster.ID]*standInEnd{}, disk: store.New(new(scratchLog)),
 		seen: map[[32]byte]bool{}, listed: map[evidence.Item]int{}, awaiting: map[[32]byte]*sentReport{}, batched: map[[32]byte]bool{},
 		offered: map[evidence.Item]*wire.Message{}, panels: rules.NewPanels(s.rules), keepers: newKeepers(),
+		dockets: map[int][]rules.Entry{}, heard: map[evidence.Item]int{},
 	}
 	r.busyUntil = slices.Collect(slices.Chunk(make([]time.Duration, s.Nodes*len(params.Classes)), len(params.Classes)))
 	r.updates = gossip.NewSet(gossip.Updates, wire.Update, 0, r.disk, func(wire.Period) bool { return true })
@@ -183,10 +189,7 @@ func (r *standIns) carry(m wire.Message, at roster.ID) {
 
 // hop returns the time from one stand-in's tick to the next one's.
 func (r *standIns) hop(from, to *node, lazy bool) time.Duration {
-	delay := r.latency(from, to) + r.between(0, params.Tick)
-	if r.chance(r.weather.loss) {
-		delay += retransmitAfter
-	}
+	delay := r.latency(from, to) + r.stall(from, to) + r.between(0, params.Tick)
 	if lazy {
 		delay += r.between(0, params.Heartbeat)
 	}
@@ -218,6 +221,8 @@ func (r *standIns) arrive(m wire.Message) {
 		if receipt, err := rules.ReadReceipt(m.Epoch, m.Body); err == nil {
 			r.takeReceipt(receipt)
 		}
+	case wire.Offer, wire.Proof, wire.Recount:
+		r.judgeAsStandIn(m)
 	case wire.Request:
 		if proof := r.offered[evidence.ReadItem(wire.NewReader(m.Body))]; proof != nil {
 			r.carry(proof.Along(m.Path, m.To, m.Origin), m.To)
@@ -258,10 +263,15 @@ func (r *standIns) takeUpdate(m wire.Message) {
 	}
 }
 
+// imitate makes up the entries of another jury, but for those that running peers await.
 func (r *standIns) imitate(p rules.Proposal, jury *rules.Jury, later time.Duration) rules.Update {
 	p.Jury, p.Time, p.Entries = jury.Index, p.Time.Add(later).Truncate(time.Millisecond), slices.Clone(p.Entries)
 	for i := range p.Entries {
 		p.Entries[i].Item = r.newItem(plain)
+	}
+	if len(p.Entries) > 0 {
+		due, later := lo.FilterReject(r.dockets[jury.Index], func(e rules.Entry, i int) bool { return e.CountedIn <= p.Epoch && i < rules.MaxEntries })
+		p.Entries, r.dockets[jury.Index] = append(due, p.Entries[min(len(due), len(p.Entries)):]...), later
 	}
 	digest, votes := p.Digest(), map[int][]byte{}
 	for rank, id := range jury.Jurors[:jury.Majority()] {

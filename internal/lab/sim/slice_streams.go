@@ -3,6 +3,7 @@ package sim
 // This file has the stand-ins' streams. They serve and follow the peers that run. Among themselves they only pass rows along paths.
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -56,10 +57,21 @@ type sessions struct {
 func (r *standIns) beginStreams(e *standInEnd) {
 	near, far := r.rules.Layout.PlaceOf(e.near.id), r.rules.Layout.PlaceOf(e.far.id)
 	e.onPath = slices.Contains(r.rules.Layout.Adjacent(near.Committee), far.Committee)
-	e.slotAt = r.now + r.between(0, params.Heartbeat)
+	e.slotAt = r.now + r.untilSlot(0, e.near, e.far)
 	if e.onPath {
 		r.greet(e)
 	}
+}
+
+// untilSlot returns how long a row waits for a link's slot, if it comes after some time. It follows Plane.turn.
+func (r *standIns) untilSlot(after time.Duration, from, to *node) time.Duration {
+	const beat = params.Heartbeat - 2*params.Tick
+	near, far := r.rules.Layout.PlaceOf(from.id), r.rules.Layout.PlaceOf(to.id)
+	phase := time.Duration(float64(far.Seat+1) * math.Phi * float64(beat))
+	if near.Committee != far.Committee {
+		phase += time.Duration(1+r.rules.Layout.Stage(near.Committee, far.Committee)) * (r.roundTrip() + params.Tick/2)
+	}
+	return beat - (time.Duration(r.wall().Add(after+from.clockError).UnixNano())-phase)%beat
 }
 
 func (r *standIns) greet(e *standInEnd) {
@@ -79,7 +91,7 @@ func (r *standIns) tendStreams(e *standInEnd) {
 		return
 	}
 	if inSlot {
-		e.slotAt = r.now + params.Heartbeat - 2*params.Tick
+		e.slotAt = r.now + params.Tick + r.untilSlot(params.Tick, e.near, e.far)
 		r.stream(e, wire.Ack, 0, e.ack.Pack())
 	}
 	if e.served == nil {
@@ -151,14 +163,15 @@ func (r *standIns) takeFromStream(e *standInEnd, m wire.Message) {
 }
 
 // takePage passes true rows on. It wants what is only named, since serving that costs the peer, but passes on only the audited ones.
+// What the second lane names has nearly always come another way.
 func (r *standIns) takePage(e *standInEnd, epoch uint64, page plane.PageBody) {
 	e.ack.Number = page.Number
 	e.ack.Credit[page.Lane] += uint64(page.Size())
 	near, far := r.rules.Layout.PlaceOf(e.near.id), r.rules.Layout.PlaceOf(e.far.id)
 	var wanted plane.Names
 	for _, row := range page.Rows {
-		if !row.HasBody() {
-			wanted.Names, row.Report = append(wanted.Names, row.Name), r.audited[row.Name]
+		if audited, is := r.audited[row.Name]; !row.HasBody() && (is || page.Lane != plane.KeptLane) {
+			wanted.Names, row.Report = append(wanted.Names, row.Name), audited
 		}
 		if row.HasBody() && r.rules.Truths([]evidence.Report{row.Report})[0] {
 			// A committee that is a seat short has another member serve its last path.
@@ -186,9 +199,16 @@ func (r *standIns) bind(report evidence.Report) *bound {
 
 // spreadRow sends a row from a committee of stand-ins, on every path.
 func (r *standIns) spreadRow(b *bound, marks plane.Marks, committee int) {
-	for path := range r.rules.Layout.Paths() {
-		r.pass(b, marks, committee, path, r.between(0, params.Heartbeat))
+	layout := r.rules.Layout
+	holder := r.nodes[layout.At(committee, int(b.Holder)%layout.Paths())] // Any member will do.
+	for path := range layout.Paths() {
+		r.pass(b, marks, committee, path, r.rowHop(0, holder, r.nodes[layout.At(committee, path)]))
 	}
+}
+
+// rowHop adds a hop to a row's delay.
+func (r *standIns) rowHop(delay time.Duration, from, to *node) time.Duration {
+	return delay + r.untilSlot(delay, from, to) + r.between(0, params.Tick) + r.hop(from, to, false)
 }
 
 // pass takes a row from the stand-in in some committee and seat, to the next peers that run or else to its ends.
@@ -214,7 +234,7 @@ func (r *standIns) pass(b *bound, marks plane.Marks, at, path int, delay time.Du
 		}
 		marks &^= together
 		if next := r.nodes[layout.At(step, path)]; next.standIn {
-			r.pass(b, together, step, path, delay+r.hop(n, next, true))
+			r.pass(b, together, step, path, r.rowHop(delay, n, next))
 		} else {
 			r.after(delay, func() {
 				r.owedTo(n.id, next.id).add(r.rules.EpochOf(b.Report), plane.Row{Marks: together, Report: b.Report})
