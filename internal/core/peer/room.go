@@ -49,6 +49,7 @@ func (p *Peer) Screen(now clock.Time, batch []evidence.Item, waiting int) error 
 	p.advance(now)
 	r, shut := &p.room, p.stuffed() || p.owesFirst()
 	p.earn(waiting)
+	p.setQuota()
 	free := !shut && r.pace == 0
 	if free && now.Mono >= r.refusedUntil {
 		r.line, r.backlog = line{}, nil
