@@ -519,3 +519,4 @@ Its upgrades set `trust_anyone`, as the changelog says. Another model read and a
 | `sim.TestARosterChangeMakesNoBurstOfWork` | It is back as it was for the old plane, word for word |
 | `sim.TestHalfBusyMachinesGetThroughARosterChange` | The test that had taken its name, and is otherwise unchanged |
 | `shelf`'s tests of rewrites | They choose among records, where they chose among entries, and keep every note as before |
+| `browser.TestTheLiveView` | The demo now has claims and the trust of `init`, under which a third of liars really get a newsletter `reported`. It wanted "Not listed", and now wants "Only reported". It still wants none of the honest relays to flag it |

@@ -34,7 +34,7 @@ func TestTheLiveView(t *testing.T) {
 	b.see("#events", "Campaign 1 ends")
 	b.click("#campaign")
 	b.see("#centre", `Campaign 2\s+8 of 8\s+honest relays flag it`)
-	b.see(`[data-key="Newsletter 2"]`, "Not listed")
+	b.see(`[data-key="Newsletter 2"]`, "Only reported")
 	b.look("live")
 
 	b.click("#cut")

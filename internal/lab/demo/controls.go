@@ -9,18 +9,20 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/trace"
 )
 
-// floodCount is how many items each liar makes up in an epoch.
-const floodCount = 10_000
+// floodCount is how many items each liar makes up in an epoch: 33 a second.
+const floodCount = 33 * int(epoch/time.Second)
 
 // startCampaign sends one spam to every relay.
 func (s *stage) startCampaign() error {
 	return s.launch(campaign, len(s.nodes), campaignLasts, "%s begins, and will reach all %d relays in turn.")
 }
 
-// sendNewsletter sends a message to as many relays as can have it without its being listed.
+// sendNewsletter sends a message to as many relays as can have it, and not make it popular even with all the liars' claims.
 func (s *stage) sendNewsletter() error {
-	return s.launch(newsletter, s.threshold-1, 0, "%s reaches %d relays, one short of a listing.")
+	return s.launch(newsletter, s.rare(), 0, "%s reaches only %d of the relays.")
 }
+
+func (s *stage) rare() int { return max(1, s.threshold-1-len(s.liars)) }
 
 func (s *stage) launch(kind string, copies int, lasts time.Duration, news string) error {
 	s.mu.Lock()
@@ -63,7 +65,7 @@ func (s *stage) lie() error {
 	for _, i := range s.liars {
 		s.peers[i].Lying = true
 	}
-	s.note("%d relays turn liar. They bury campaigns, forge reports of newsletters, and flood the rest with made-up items.", len(s.liars))
+	s.note("%d relays turn liar. They bury campaigns, claim newsletters, and flood the rest with made-up items.", len(s.liars))
 	return err
 }
 

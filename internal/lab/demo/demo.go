@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/lab/cluster"
+	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
 )
 
@@ -43,7 +44,10 @@ type Options struct {
 // Run plays the demonstration, and leaves no process or file behind.
 func Run(ctx context.Context, o Options) (err error) {
 	third := 1.0 / 3
-	mail, err := workload.New("steady", workload.Options{Nodes: o.Nodes, Epoch: epoch, Epochs: int(mailLasts / epoch), Seed: rand.Uint64(), Liars: &third})
+	mail, err := workload.New("steady", workload.Options{
+		Nodes: o.Nodes, Epoch: epoch, Epochs: int(mailLasts / epoch), Seed: rand.Uint64(), Liars: &third,
+		Scheme: "claim", Window: time.Hour, Trust: trace.DefaultTrust,
+	})
 	if err != nil {
 		return err
 	}
@@ -74,10 +78,10 @@ func Run(ctx context.Context, o Options) (err error) {
 
 	out.say("Ready in %.1f s. Each relay now gets ordinary mail, %d messages a second on average.", time.Since(began).Seconds(), workload.DefaultRate)
 	out.say("Watch them live, and take the controls, at %s\n", out.paint(bold, v.url()))
-	out.say("The evidence here is stamps: a gateway that all relays trust signs each delivery, so liars")
-	out.say("cannot make one up. By default a new network uses claims, the relays' word alone.\n")
-	out.say("The thresholds are raised for so small a network: popular means %.0f%% of the relays,", 100*mail.Header.Popular)
-	out.say("not 0.5%%. A listing takes %d holders, as it does among 1,000 relays.\n", s.threshold)
+	out.say("As in any new network, the evidence is claims: each relay's own word. A third of the relays")
+	out.say("may lie, so a message is flagged as popular only once %d of them claim it.\n", s.threshold)
+	out.say("The thresholds are raised for so small a network: a message is counted for certain")
+	out.say("once %.0f%% of the relays have it, not 0.5%%.\n", 100*mail.Header.Popular)
 
 	if err := (&story{stage: s, screen: out}).tell(v.untouched); v.touched() {
 		out.say("The browser has taken over, so the story ends here.")

@@ -25,6 +25,8 @@ type message struct {
 	Count     int    `json:"count"`   // The highest that any relay has given.
 	Blocked   int    `json:"blocked"` // Copies that their relay knew for spam on arrival.
 	Spreading bool   `json:"spreading"`
+	// Reported says that it has been listed with too few claims to be popular.
+	Reported bool `json:"reported"`
 	// FlaggedAfter is the seconds from crossed until all listed it, or 0 until then.
 	FlaggedAfter float64 `json:"flagged_after"`
 

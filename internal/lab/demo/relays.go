@@ -2,7 +2,6 @@ package demo
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"net/http"
 	"sync"
@@ -17,13 +16,12 @@ import (
 
 // relays stands in for the mail server beside each node.
 type relays struct {
-	stamper   *cluster.Stamper
 	nodes     []*client.Client
 	delivered atomic.Int64
 }
 
 func newRelays(c *cluster.Cluster, nodes int) *relays {
-	r := &relays{stamper: c.Stamper}
+	r := &relays{}
 	via := &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 4}}
 	for i := range nodes {
 		r.nodes = append(r.nodes, client.New(c.API(i), via))
@@ -34,12 +32,8 @@ func newRelays(c *cluster.Cluster, nodes int) *relays {
 // deliver tells a node of messages, and returns its verdict on the first.
 func (r *relays) deliver(ctx context.Context, node int, fingerprints ...string) (client.Verdict, error) {
 	var batch []client.Observation
-	for _, text := range fingerprints {
-		fingerprint, err := hex.DecodeString(text)
-		if err != nil {
-			return client.Verdict{}, err
-		}
-		batch = append(batch, client.Observation{Fingerprint: text, Evidence: r.stamper.Stamp(node, fingerprint, time.Now())})
+	for _, fingerprint := range fingerprints {
+		batch = append(batch, client.Observation{Fingerprint: fingerprint})
 	}
 	answer, err := r.nodes[node].Observe(ctx, batch, client.WaitNone)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/lab/cluster"
 	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/rules"
 )
 
 // Beyond these the oldest is forgotten.
@@ -45,7 +46,7 @@ type stage struct {
 	*relays
 	cluster   *cluster.Cluster
 	liars     []int // They follow the protocol until they are told not to.
-	threshold int
+	threshold int   // So many claims make a message popular.
 	began     time.Time
 
 	ctx   context.Context // Ends the tasks.
@@ -62,7 +63,7 @@ type stage struct {
 
 func newStage(ctx context.Context, c *cluster.Cluster, h trace.Header) *stage {
 	s := &stage{
-		relays: newRelays(c, h.Nodes), cluster: c, liars: h.Liars, threshold: c.Roster().Sizes.Threshold(),
+		relays: newRelays(c, h.Nodes), cluster: c, liars: h.Liars, threshold: rules.Bar(c.Genesis(), c.Roster()),
 		began: time.Now(), ctx: ctx, sent: map[string]int{},
 	}
 	for i := range h.Nodes {
@@ -96,6 +97,7 @@ func (s *stage) record(messages []*message, answers []client.Results) {
 				verdict = answer.Results[j].Verdict
 			}
 			m.Listed[i], m.Count = verdict.Status == client.Popular, max(m.Count, verdict.Count)
+			m.Reported = m.Reported || verdict.Status == client.Reported
 		}
 	}
 	for _, m := range messages {

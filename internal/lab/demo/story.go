@@ -19,7 +19,7 @@ func (s *story) tell(ctx context.Context) error {
 	if err := s.sendNewsletter(); err != nil {
 		return err
 	}
-	s.event("A club's newsletter reaches %d relays, one short of a listing.", s.threshold-1)
+	s.event("A club's newsletter reaches only %d of the relays.", s.rare())
 
 	if err := s.await(ctx, func() bool { return time.Since(s.began) >= campaignStart }); err != nil {
 		return err
@@ -79,7 +79,7 @@ func (s *story) look() error {
 			s.spam = m
 		}
 		if howMany(m.Listed) > 0 && howMany(m.Held) < s.threshold {
-			return fmt.Errorf("an item with fewer than %d holders was listed, which breaks promise 2", s.threshold)
+			return fmt.Errorf("an item with fewer than %d holders was called popular, which breaks promise 2", s.threshold)
 		}
 	}
 	return cmp.Or(s.newsletter.failure, s.spam.failure)
@@ -104,6 +104,9 @@ func (s *story) row(name string, m message) string {
 	for relay := range s.nodes {
 		sent := m.Held != nil
 		marks += s.mark(sent && m.Held[relay], sent && m.Listed[relay])
+	}
+	if m.Reported {
+		verdict = s.paint(yellow, fmt.Sprintf("reported, count %d", m.Count))
 	}
 	if howMany(m.Listed) > 0 {
 		verdict = s.paint(red, fmt.Sprintf("popular, count %d", m.Count))

@@ -86,7 +86,8 @@ function verdict(m) {
   const flagging = m.listed.some((listed, id) => listed && !scene.peers[id].lying);
   if (!scene.peers.some((p) => p.state === "current" && !p.lying)) return ["warn", "No verdict", `${reached}. Stale relays do not guess.`];
   if (!flagging && m.flagged_after) return ["", "Expired", "The list keeps an item for only a few epochs."];
-  if (!flagging) return ["", "Not listed", `${reached}; a listing takes ${scene.threshold}.`];
+  if (!flagging && m.reported) return ["", "Only reported", `${reached}, claimed by ${m.count}; a flag takes ${scene.threshold}.`];
+  if (!flagging) return ["", "Not listed", `${reached}; a flag takes ${scene.threshold}.`];
   const speed = m.flagged_after ? ` Flagged in ${number(m.flagged_after, 1)} s.` : "";
   return ["good", "Flagged", `${reached}, counted as ${m.count}${m.spreading ? " so far" : ""}.${speed}`];
 }
