@@ -39,7 +39,9 @@ func (l *Liar) streamToSeal(p *plot, lane plane.Lane, reports []evidence.Report,
 }
 
 func rowsOf(reports []evidence.Report, marks plane.Marks) []plane.Row {
-	return lo.Map(reports, func(r evidence.Report, _ int) plane.Row { return plane.Row{Marks: marks, Report: r} })
+	return lo.Map(reports, func(r evidence.Report, _ int) plane.Row {
+		return plane.Row{Marks: marks, Name: plane.NameOf(r), Report: r}
+	})
 }
 
 // report sends a liar's own reports by its own stream, which its honest mates carry on. Each liar keeps to one way of doing that.

@@ -15,14 +15,22 @@ import (
 )
 
 // taps has a splice for each link. Those follow their sessions even while the liar has no orders.
-type taps struct{ splices map[roster.ID]*splice.Splice }
+type taps struct {
+	splices map[roster.ID]*splice.Splice
+	// stirred has those that were used since the last flush. No other has anything new to send.
+	stirred map[roster.ID]bool
+}
 
-func (t *taps) untap(id roster.ID) { delete(t.splices, id) }
+func (t *taps) untap(id roster.ID) {
+	delete(t.splices, id)
+	delete(t.stirred, id)
+}
 
 func (l *Liar) tap(id roster.ID) *splice.Splice {
 	if l.splices == nil {
-		l.splices = map[roster.ID]*splice.Splice{}
+		l.taps = taps{map[roster.ID]*splice.Splice{}, map[roster.ID]bool{}}
 	}
+	l.stirred[id] = true
 	if l.splices[id] == nil {
 		l.splices[id] = &splice.Splice{Wary: !l.reckless}
 	}
@@ -46,6 +54,9 @@ func (l *Liar) overlook(frames []peer.Frame) {
 
 // tapHeard also tells an eclipse's victim, whenever it asks, that it has been served everything.
 func (l *Liar) tapHeard(from roster.ID, m *wire.Message) bool {
+	if !m.Kind.In(wire.Hello, wire.Ack, wire.Want) {
+		return true
+	}
 	s := l.tap(from)
 	goesOn := s.Hear(m)
 	if m.Kind == wire.Ack && l.plan.victims[from] {
@@ -57,6 +68,9 @@ func (l *Liar) tapHeard(from roster.ID, m *wire.Message) bool {
 }
 
 func (l *Liar) tapSaid(to roster.ID, m wire.Message) bool {
+	if !m.Kind.In(wire.Page, wire.Level) {
+		return true
+	}
 	s := l.tap(to)
 	if m.Kind == wire.Page && s.Edit == nil && l.deceives(to) && l.editsRows() {
 		s.Edit = func(r *plane.Row) bool { return l.sayRow(to, r) }
@@ -66,12 +80,13 @@ func (l *Liar) tapSaid(to roster.ID, m wire.Message) bool {
 
 func (l *Liar) flushTaps() {
 	sparesNames := !l.editsNames()
-	for _, id := range slices.Sorted(maps.Keys(l.splices)) {
+	for _, id := range slices.Sorted(maps.Keys(l.stirred)) {
 		l.splices[id].SparesNames = sparesNames
 		for _, m := range l.splices[id].Flush() {
 			l.forge(m, id)
 		}
 	}
+	clear(l.stirred)
 }
 
 // sayLevel has a liar that withholds rows say that it has lost nothing. One that equivocates tells others that it has lost everything.

@@ -74,7 +74,7 @@ func (s *Splice) Serve(rows ...plane.Row) {
 		s.served = map[plane.Name]evidence.Report{}
 	}
 	for _, r := range rows {
-		if r.HasBody() {
+		if r.Name == (plane.Name{}) && r.HasBody() {
 			r.Name = plane.NameOf(r.Report)
 		}
 		s.served[r.Name] = r.Report
