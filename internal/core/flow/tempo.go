@@ -67,6 +67,9 @@ func (m *Metronome) Spend(work params.Work) { m.spent = max(work, m.spent*63/64)
 // Await notes that listings wait for this peer's ticks. Such peers are few, and have half of a listing's hops, so their ticks stay short while they cope.
 func (m *Metronome) Await() { m.awaitedUntil = m.tickedAt + params.BallotLife }
 
+// HasTime says that no listing waits for this peer's ticks, and that none of those has lately had much to do.
+func (m *Metronome) HasTime() bool { return m.tickedAt >= m.awaitedUntil && m.spent < params.FirstWork }
+
 // Next returns how long after this tick the next should begin. A longer tick saves only CPU, so only a want of that makes it so.
 // A peer may doze if no tick has lately had much to do.
 func (m *Metronome) Next(mayDoze bool) time.Duration {

@@ -64,6 +64,7 @@ func (p *Peer) Receive(now clock.Time, from roster.ID, frame []byte) (refused er
 			return p.leaveUnread(from)
 		}
 		p.counts.receivedBytes[min(m.Kind, wire.Kinds)] += uint64(len(m.Body))
+		p.rouse(&m.Message)
 		switch in := (incoming{Message: m.Message, from: flow.Sender{Link: from}, came: now.Mono}); {
 		case m.Kind == wire.Heartbeat && !m.Routed:
 			refused = cmp.Or(p.hear(from, m.Message), refused)

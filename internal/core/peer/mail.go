@@ -69,7 +69,10 @@ func (p *Peer) stuffed() bool {
 }
 
 // Hasten has an item's reports ask for their receipts at once.
-func (p *Peer) Hasten(item evidence.Item) { p.plane.Hasten(item) }
+func (p *Peer) Hasten(item evidence.Item) {
+	p.alert()
+	p.plane.Hasten(item)
+}
 
 // isAskable says whether clients may still ask about an epoch.
 func (p *Peer) isAskable(epoch uint64) bool {
@@ -132,6 +135,7 @@ func (p *Peer) AskTally(now clock.Time, item evidence.Item, epoch uint64) (quest
 	case !p.counted.seated():
 		return 0, fmt.Errorf("%w: this node is no member yet, or no longer; ask another", ErrEpochGone)
 	}
+	p.alert()
 	question, ok := p.plane.Inquire(p.now, item, epoch)
 	if !ok {
 		return 0, fmt.Errorf("too many tallies are being asked for: %w", ErrOverloaded)
