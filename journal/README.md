@@ -92,6 +92,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [silent-links](silent-links.md) | recovering from a cut on any kernel, and telling slow from dead |
 | [storage](storage.md) | the log |
 | [stored-formats](stored-formats.md) | one file of marks in each folder; golden folders of a release; what opens of protocol 2's |
+| [naps](naps.md) | a busy peer skips two ticks in three; and why fewer frames, a longer ring and more huge pages lost |
 | [thrift](thrift.md) | what timer slack, a kernel timer, huge pages, syncs on demand and batches by key gain |
 | [the way from socket to socket](cold-path.md) | the roofline of frames, syncs and calls; lent frames and short headers; our own TLS records, and what else lost |
 | [a crowded machine's tick](crowded-machine.md) | a node that waits for a core ticks half as often, and shares its syncs |
