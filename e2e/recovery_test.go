@@ -227,25 +227,3 @@ func TestMembersThatAllLoseTheirRingsDenyNothingThatWasInThem(t *testing.T) {
 		}
 	}
 }
-
-// The epochs are so long that no wait of four can end within the test.
-func TestMembersThatWereAllKilledDenyAgainThoughOneStaysAway(t *testing.T) {
-	t.Parallel()
-	n, listed, rare := start(t, time.Minute), newMessage("listed"), newMessage("rare")
-	n.deliver(listed, client.WaitSaved, 0, 1, 2, 3)
-	n.awaitListed(0, listed, threshold)
-	n.each(n.Kill, lo.Range(peers)...)
-	n.each(n.Restart, lo.Range(peers-1)...)
-	for i := range peers - 1 {
-		n.eventually(func() error {
-			if got, _ := n.client(i).Lookup(t.Context(), listed.fingerprint, ""); got.Status == client.NotPopular {
-				t.Fatalf("node %d denies a listed item: %+v", i, got)
-			}
-			got, err := n.client(i).Lookup(t.Context(), rare.fingerprint, "")
-			if err == nil && got.Status != client.NotPopular {
-				err = fmt.Errorf("node %d says %s of an item that nobody has", i, got.Status)
-			}
-			return err
-		})
-	}
-}

@@ -501,14 +501,12 @@ That reader changed three things in `contrib/promise-check`. Its rule `majority`
 Its upgrades set `trust_anyone`, as the changelog says. Another model read and accepted those two. It also takes no mail for accepted if the node's 503 says that it was refused.
 | `sim.TestOverloadedMachinesGoOnListing`, with `-short` only | The same load and limits. Its proof that there was an overload is now that a quarter of the capacity had to wait, and not a refusal or a drop: ten seconds leave a backlog that is listed in time. The full scene still wants one |
 
-## When a restart came to be sound
+## For outages
 
 | test | as strict? |
 |---|---|
-| `ambush.TestAReportedItemIsScoredWhileThePeersAreInDoubt`, `TestTrustedDisksEndAPowerCutAtOnce…`, the two of `sim/restart_test.go` with a power cut, `sim.TestTheSeedWithOneSoundWitnessTooFew` | The same assertions. Their restarts are now called reboots, since only those still bring the doubt that they are about |
-| other scenes with a plain restart | The peer now starts sound, so it may deny sooner, and a wrong denial would show sooner. A log that a scene has copied is never `Intact` at its first start |
+| `ambush.TestAReportedItemIsScoredWhileThePeersAreInDoubt`, `TestTrustedDisksEndAPowerCutAtOnce…` | The same assertions. Their power cuts are now reboots |
 | `ambush.TestPeersWithOldDisksDenyNothingThatAnAbsentStrangerHas` | Stricter. Its liars attack again: they say that they are sound, and give sound votes to any head |
-| `mark`'s tests | Where the memo agrees with the log they wanted `Unknown`, and now want `Intact`. Every restore is found as before |
 | `list.TestWhatLapsesIsKeptForAsLongAsAProofIsValidOrThereIsRoom` | It wanted every forgotten item taken for listed, which was Y21. It now wants that of every item that was listed, and of all once no proof is valid |
 | `verdict`'s checks of `AfterOutage` | Gone with it. Only the old plane read that |
 

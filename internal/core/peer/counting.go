@@ -81,9 +81,9 @@ func (p *Peer) start() plane.Start {
 		return plane.FirstRun
 	case p.cfg.Rebooted:
 		return plane.Rebooted
-	case p.cfg.Intact:
+	case p.cfg.TrustDisk && p.cfg.Intact:
 		return plane.Resumed
-	case !p.cfg.Wiped:
+	case !p.cfg.Wiped && !p.cfg.Intact:
 		return plane.Copied
 	}
 	return plane.Intact

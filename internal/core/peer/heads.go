@@ -36,7 +36,7 @@ const soundNote = wire.HeadVotes
 
 // resumeSoundness is for a start.
 func (p *Peer) resumeSoundness() {
-	if in := p.memory.soundIn; p.cfg.Intact && !p.disk.Damaged && in != 0 && in <= p.now.Epoch {
+	if in := p.memory.soundIn; p.cfg.TrustDisk && p.cfg.Intact && !p.disk.Damaged && in != 0 && in <= p.now.Epoch {
 		p.feed.Verdict = verdict.Resumed(in)
 	}
 	p.noteSoundness() // From its first sync on, any log is intact.

@@ -39,7 +39,7 @@ const (
 	Copied         // none had when the folder was copied
 	Rebooted       // the whole disk may be a snapshot
 	Restored       // it is an old copy
-	Resumed        // it is known to have all that the last run synced
+	Resumed        // it is trusted to have all that the last run synced
 )
 
 // Links is what the plane needs to know of them.

@@ -11,11 +11,12 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// All crash, with an item listed. Those that come back have their memos.
-func TestPeersThatCrashedAreSoonSureThoughSomeStayAway(t *testing.T) {
+// All crash, with an item listed. Those that come back trust their disks.
+func TestPeersWithTrustedDisksAreSoonSureThoughSomeStayAway(t *testing.T) {
 	for _, c := range []struct{ members, back, links int }{{3, 2, 64}, {5, 3, 64}, {7, 6, 64}, {19, 13, 64}, {60, 59, 16}} {
 		t.Run(fmt.Sprint(c.back, " of ", c.members), func(t *testing.T) {
 			w := newTown(t, c.members, time.Minute, func(s *roster.Sizes) { s.Links = c.links })
+			w.trustDisks = true
 			all, listed := w.Roster.IDs(), w.item(evidence.Stamp)
 			back := all[:c.back]
 			w.deliver(listed, all...)
@@ -29,8 +30,9 @@ func TestPeersThatCrashedAreSoonSureThoughSomeStayAway(t *testing.T) {
 	}
 }
 
-func TestARestartWhileTwoOfFiveAreAwayCostsSeconds(t *testing.T) {
+func TestARestartOnATrustedDiskWhileTwoOfFiveAreAwayCostsSeconds(t *testing.T) {
 	w := newTown(t, 5, time.Minute)
+	w.trustDisks = true
 	w.kill(0, 3, 4)
 	w.run(8 * time.Second)
 	w.restart(0)
@@ -43,6 +45,7 @@ func TestARestartMakesNoSnapshotSound(t *testing.T) {
 	for _, after := range []time.Duration{0, step, 5 * time.Second} {
 		t.Run(fmt.Sprint("after ", after), func(t *testing.T) {
 			w := newTown(t, 7, time.Minute)
+			w.trustDisks = true
 			all, lost := w.Roster.IDs(), w.item(evidence.Stamp)
 			w.run(5 * time.Second)
 			snapshots := w.backUp(all[1:])
@@ -51,10 +54,10 @@ func TestARestartMakesNoSnapshotSound(t *testing.T) {
 			w.kill(all...)
 			for _, id := range all[1:] {
 				p := w.peers[id]
-				p.log, p.rebooted = snapshots[id], true
+				p.log, p.restored = snapshots[id], true
 				w.restart(id)
-				p.log.Sync() // Only a sync renews the memo.
-				p.rebooted = false
+				p.log.Sync() // Only a sync renews the mark.
+				p.restored = false
 			}
 			w.run(after)
 			w.restart(all[1:]...)
@@ -66,6 +69,7 @@ func TestARestartMakesNoSnapshotSound(t *testing.T) {
 // The machines are resumed from snapshots of their memory, and the nodes are then restarted.
 func TestARestartHidesNoLeapOfTheClock(t *testing.T) {
 	w := newTown(t, 7, time.Minute)
+	w.trustDisks = true
 	back := w.Roster.IDs()[1:]
 	w.kill(0)
 	for _, id := range back {
@@ -79,6 +83,7 @@ func TestARestartHidesNoLeapOfTheClock(t *testing.T) {
 // dropSixOfEleven writes off the six, which miss that in some way. It returns an item that the rest then list.
 func dropSixOfEleven(t *testing.T, miss func(w *world, six []roster.ID)) (w *world, item evidence.Item, six []roster.ID) {
 	w = newArena(t, 11, 10*time.Second)
+	w.trustDisks = true
 	members, six := w.Roster.IDs()[:5], w.Roster.IDs()[5:]
 	w.run(5 * time.Second)
 	w.parted = func(x, y roster.ID) bool { return slices.Contains(six, x) || slices.Contains(six, y) }
@@ -122,11 +127,12 @@ func (w *world) confirm(ids ...roster.ID) {
 	}
 }
 
-// One of five stays away. For five epochs the rest are down, or cut into pairs.
+// One of five stays away. For five epochs the rest are cut into pairs, or are down and trust their disks.
 func TestALongOutageEndsOnTheAuthoritiesWord(t *testing.T) {
 	for _, down := range []bool{false, true} {
 		t.Run(fmt.Sprint("down: ", down), func(t *testing.T) {
 			w := newTown(t, 5, 20*time.Second)
+			w.trustDisks = down
 			up := span(1, 5)
 			w.kill(0)
 			if w.setApart(1, 2); down {
@@ -186,8 +192,9 @@ func TestASnapshotRevivesNoOldVersionAmongThreeThatHaveAuthoritiesToAsk(t *testi
 	w.forgetAHandover(w.backup(1, false))
 }
 
-func TestTalliesAreSoonWholeAfterAllHaveCrashedThoughOneStaysAway(t *testing.T) {
+func TestTalliesOnTrustedDisksAreSoonWholeThoughOneStaysAway(t *testing.T) {
 	w := newTown(t, 7, time.Minute, withAnHour)
+	w.trustDisks = true
 	item, back := w.item(evidence.Claim), span(0, 6)
 	w.save(item, 1, 6)
 	w.kill(w.Roster.IDs()...)
@@ -195,4 +202,25 @@ func TestTalliesAreSoonWholeAfterAllHaveCrashedThoughOneStaysAway(t *testing.T) 
 	w.restart(back...)
 	w.run(15 * time.Second)
 	w.needTally(0, item, 2)
+}
+
+// Five of seven run for a while from copies on spare machines, which are then lost. The first machines have not rebooted, and their logs are as they left them.
+func TestMembersThatFailBackToTheirFirstMachinesDenyNothing(t *testing.T) {
+	w := newTown(t, 7, time.Minute)
+	moved, lost := span(1, 6), w.item(evidence.Stamp)
+	w.run(5 * time.Second)
+	w.kill(moved...)
+	first := slices.Clone(w.peers)
+	for _, id := range moved {
+		w.backup(id, true)()
+	}
+	w.awaitDenials(15*time.Second, w.Roster.IDs()...)
+	w.kill(6)
+	w.deliver(lost, span(0, 6)...)
+	w.wantShown(span(0, 6), lost)
+	w.setApart(0)
+	w.kill(moved...)
+	w.peers = first
+	w.restart(span(1, 7)...)
+	w.denyNothing(30*time.Second, lost, span(1, 7))
 }

@@ -131,7 +131,7 @@ func (w *world) launch(p *node) {
 		Genesis: w.Genesis, Network: sig.NewNetworkWith(w.Genesis.ID(), &p.signatures), Layout: w.layoutOf,
 		Rosters: p.rosters, Begun: p.begun, Past: p.past, Keys: []*sig.PrivateKey{p.key}, Log: p.log, ShelfBytes: w.shelfBytes,
 		Restored: p.restored, Rebooted: rebooted, Wiped: p.markShowsWipe, Intact: !p.restored && !p.booted && !rebooted && !w.backups[p.log],
-		FirstStart: p.starts == 1 && !p.booted, Truncated: p.lostRing, Attended: w.attended, Seed: [32]byte{byte(p.id), p.starts, p.backup},
+		FirstStart: p.starts == 1 && !p.booted, Truncated: p.lostRing, Attended: w.attended, TrustDisk: w.trustDisks, Seed: [32]byte{byte(p.id), p.starts, p.backup},
 	}
 	delete(w.backups, p.log)
 	if p.diskIsFull {

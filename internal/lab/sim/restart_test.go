@@ -66,7 +66,7 @@ func cutPowerWhileAThirdAreSilent(t *testing.T) *history.History {
 		{T: 9, Fault: trace.Restart, Peers: honest},
 		{T: 21, Deliver: strings.Repeat("cd", 16), To: honest},
 	}
-	h, err := Run(t.Context(), Options{Header: header, Next: linesOf(lines), Seed: 1, Reboots: true})
+	h, err := Run(t.Context(), Options{Header: header, Next: linesOf(lines), Seed: 1})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -103,7 +103,7 @@ func TestTheSeedWithThreeRosterChangesInARow(t *testing.T) {
 	needNoViolation(t, h, err)
 }
 
-// A fifth of the peers reboot or are wiped, and liars give no votes.
+// A fifth of the peers restart or are wiped, and liars give no votes.
 func TestTheSeedWithOneSoundWitnessTooFew(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the seed takes up to half a minute")
@@ -112,7 +112,7 @@ func TestTheSeedWithOneSoundWitnessTooFew(t *testing.T) {
 	if knownbug.Open(t, "U19", `stale or silent`) {
 		return
 	}
-	h, err := runSeeded(t.Context(), workload.Random(8300796), 8300796, func(o *Options) { o.Reboots = true })
+	h, err := RunSeed(t.Context(), 8300796)
 	needNoViolation(t, h, err)
 }
 

@@ -61,9 +61,6 @@ type Options struct {
 	// That shows how a network recovers: 100 nodes listed 0.3 items a second meanwhile, of about 20. It is off because
 	// an overload excuses promises. Turn it on to test recovery. See journal/limits.md.
 	Starve bool
-	// Reboots has every restart follow a reboot, as only those after a power cut otherwise do. It has no gain to measure, and is off
-	// because real restarts are of both sorts. Turn it on to see what a lost memo costs: see journal/an-ordinary-outage.md.
-	Reboots bool
 	// Pursue and Revisit are as in play.Options.
 	Pursue  func(history.Report) bool
 	Revisit bool
@@ -87,7 +84,6 @@ func Run(ctx context.Context, o Options) (*history.History, error) {
 }
 
 func (w *world) run(ctx context.Context, o Options) (*history.History, error) {
-	w.reboots = o.Reboots
 	done := false
 	w.Go(func() {
 		w.fail(w.play(o))

@@ -30,7 +30,7 @@ func RunRecklessSeed(ctx context.Context, seed uint64) (*history.History, error)
 	return runSeeded(ctx, workload.Reckless(seed), seed)
 }
 
-func runSeeded(ctx context.Context, w *workload.Workload, seed uint64, changes ...func(*Options)) (*history.History, error) {
+func runSeeded(ctx context.Context, w *workload.Workload, seed uint64) (*history.History, error) {
 	next, stop := w.Lines()
 	defer stop()
 	o := Options{Header: w.Header, Next: next, Seed: seed, Mishaps: true}
@@ -39,9 +39,6 @@ func runSeeded(ctx context.Context, w *workload.Workload, seed uint64, changes .
 		slowDown(&o)
 	case 3:
 		planStarving(&o)
-	}
-	for _, change := range changes {
-		change(&o)
 	}
 	return Run(ctx, o)
 }

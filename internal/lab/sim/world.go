@@ -20,7 +20,6 @@ import (
 
 // world is a simulated network. It is a play.Network.
 type world struct {
-	reboots bool // as in Options
 	scheduler
 	random  *rand.Rand
 	weather weather
@@ -125,7 +124,7 @@ func (n *node) suffer(line trace.Line) error {
 		n.healDisk()
 		if line.Fault == trace.Wipe {
 			n.disk.Restore(memfs.New())
-			n.diskLostAt, n.intact = n.world.now, false
+			n.diskLostAt = n.world.now
 		}
 		return n.start()
 	}

@@ -49,7 +49,7 @@ type Config struct {
 	APITokenFile string   `toml:"api_token_file" comment:"A file, such as 'api.token' in this folder, with a token that clients must show,\neven those on loopback. Make it with: (umask 077; head -c 24 /dev/urandom | base64 > api.token)"`
 	APIAllowFrom []string `toml:"api_allow_from" comment:"Clients that need no token, such as ['192.0.2.7', '2001:db8::/32']."`
 
-	// TrustDisk lets a member whose log seems intact start sound after a reboot. If half do, a power cut with a member away stops denials for
+	// TrustDisk lets a member whose log seems intact start sound. If half do, a power cut with a member away stops denials for
 	// seconds, not four epochs. It is off because a snapshot of a whole disk looks intact, and the node may then deny listed items;
 	// and it doubles the syncs. Turn it on where the disk is never rolled back, as on a machine of its own. See journal/an-ordinary-outage.md.
 	TrustDisk bool `toml:"trust_disk,omitempty" comment:"This disk is never restored from a snapshot, so a log that seems intact is."`

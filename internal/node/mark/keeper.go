@@ -21,14 +21,13 @@ import (
 // Keeper keeps a mark up to date. It is not safe for concurrent use.
 type Keeper struct {
 	Dir string
-	// Exact has every change synced, so that the next start finds the log Intact after a reboot too.
+	// Exact has every change synced, so that the next start may find the log Intact.
 	Exact bool
 	// Wiped says that the folder has at some time lost its log.
 	Wiped bool
 
 	memo     memo
 	memoFile *os.File // or nil
-	boot     int64
 	syncedAt time.Time
 	// synced gets the outcome of the sync that began then, unless that has been taken.
 	synced chan error
@@ -73,7 +72,7 @@ func (k *Keeper) note(lengths map[uint64]int64, present uint64, seal uint32) err
 			}
 		}
 		fresh := memo(rand.Text()[:16])
-		k.memo, k.boot = cmp.Or(c.Memo, fresh), bootTime()
+		k.memo = cmp.Or(c.Memo, fresh)
 		if k.memoFile = k.memo.keep(); k.memoFile == nil { // Another user may have taken its name since a reboot.
 			k.memo = fresh
 		}
@@ -133,7 +132,6 @@ func (k *Keeper) text(changedBy time.Time, lengths map[uint64]int64, present uin
 	b = strconv.AppendUint(append(append(append(b, `","memo":"`...), k.memo...), `","present":`...), present, 10)
 	b = strconv.AppendInt(append(b, `,"later":`...), lengthAfter(present, lengths), 10)
 	b = strconv.AppendInt(append(b, `,"user":`...), int64(os.Geteuid()), 10)
-	b = strconv.AppendInt(append(b, `,"boot":`...), k.boot, 10)
 	if shelves := lengths[wal.Shelves]; shelves > 0 {
 		b = strconv.AppendInt(append(b, `,"shelves":`...), shelves, 10)
 	}

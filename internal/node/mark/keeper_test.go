@@ -34,16 +34,3 @@ func TestOnlyAnExactMarkWaitsForASlowSync(t *testing.T) {
 		})
 	}
 }
-
-// The wall clock moves on and the uptime does not, as when a machine is resumed from a snapshot of its memory.
-func TestAMemoShowsNothingOnceTheClockHasLeapt(t *testing.T) {
-	t.Setenv(disk.MemoDirVariable, t.TempDir())
-	k, log := Keeper{Dir: t.TempDir()}, map[uint64]int64{5: 100}
-	if err := k.Note(log, 6); err != nil || Check(k.Dir, log) != Intact {
-		t.Fatalf("found %d (%v)", Check(k.Dir, log), err)
-	}
-	k.boot -= 10
-	if err := errors.Join(k.Note(log, 6), k.Close()); err != nil || Check(k.Dir, log) != Unknown {
-		t.Errorf("found %d (%v)", Check(k.Dir, log), err)
-	}
-}

@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/wal"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -31,7 +30,7 @@ type Finding int
 
 // The findings.
 const (
-	// Unknown is for a log without a mark, one that has always been empty, and one whose machine may have been resumed from a snapshot of its memory.
+	// Unknown is for a log without a mark, one that has always been empty, and one that agrees with a mark which may have lagged.
 	Unknown Finding = iota
 	// Restored says that the log is older than the last run left it, or is a copy that may be.
 	Restored
@@ -41,7 +40,7 @@ const (
 	Moved
 	// Rebooted says that the memo is gone, so the whole disk may be a snapshot.
 	Rebooted
-	// Intact says that the log has all that was ever synced. The memo shows that; or an exact mark, whose disk is trusted.
+	// Intact says that the log has all that was ever synced, unless the machine has been rebooted from a snapshot.
 	Intact
 	// Blank says that there is neither a log nor a mark.
 	Blank
@@ -70,7 +69,6 @@ type contents struct {
 	Memo    memo   `json:"memo"`
 	Wiped   bool   `json:"wiped"`
 	Seal    uint32 `json:"seal"`
-	Boot    int64  `json:"boot"` // bootTime, when the run began
 }
 
 func read(dir string) (c contents, ok bool) {
@@ -120,17 +118,8 @@ func Check(dir string, lengths map[uint64]int64) Finding {
 		return Intact
 	case c.Memo != "" && last.ChangedBy.Before(c.ChangedBy):
 		return Rebooted
-	case recalled && max(bootTime()-last.Boot, last.Boot-bootTime()) <= int64(clock.Skew.Seconds()):
-		return Intact
 	}
 	return Unknown
-}
-
-// bootTime returns when the machine booted, in seconds, by its clock as it is now. That moves if its memory, memo and all, is taken back in time.
-func bootTime() int64 {
-	var up unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &up) // Then no two agree.
-	return time.Now().Add(-time.Duration(up.Nano())).Unix()
 }
 
 // sealOf names the very file that has the mark in dir, or is 0.

@@ -47,8 +47,12 @@ func TestWhatTheMarkNotices(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if got := mark.Check(k.Dir, tc.log); got != tc.want {
-				t.Errorf("%s (exact: %v): found %d, want %d", tc.name, exact, got, tc.want)
+			want := tc.want
+			if want == mark.Intact && !exact {
+				want = mark.Unknown
+			}
+			if got := mark.Check(k.Dir, tc.log); got != want {
+				t.Errorf("%s (exact: %v): found %d, want %d", tc.name, exact, got, want)
 			}
 		}
 	}
@@ -81,7 +85,7 @@ func TestTheWindowsFilesAreMarkedToo(t *testing.T) {
 	for epoch := range uint64(50) {
 		log[present-20+epoch] = 1 << 33
 	}
-	if err := k.Note(log, present); err != nil || mark.Check(k.Dir, log) != mark.Intact {
+	if err := k.Note(log, present); err != nil || mark.Check(k.Dir, log) != mark.Unknown {
 		t.Fatalf("found %d (%v)", mark.Check(k.Dir, log), err)
 	}
 	if log[present+9]--; mark.Check(k.Dir, log) != mark.Restored {
@@ -111,7 +115,7 @@ func TestAMarkThatLagsItsMemoIsNoRestoreIfTheLogIsWhole(t *testing.T) {
 	if err := errors.Join(onDisk.Note(lengths{5: 100}, 6), os.CopyFS(cached.Dir, os.DirFS(onDisk.Dir)), cached.Note(log, 6)); err != nil {
 		t.Fatal(err)
 	}
-	if got := mark.Check(onDisk.Dir, log); got != mark.Intact {
+	if got := mark.Check(onDisk.Dir, log); got != mark.Unknown {
 		t.Errorf("found %d", got)
 	}
 }
@@ -154,7 +158,7 @@ func TestAMemoWhoseNameIsTakenGetsAnother(t *testing.T) {
 	if err := errors.Join(before.Note(log, 6), before.Close(), take.Run(), after.Note(log, 6), after.Close()); err != nil {
 		t.Fatal(err)
 	}
-	if got := mark.Check(dir, log); got != mark.Intact {
+	if got := mark.Check(dir, log); got != mark.Unknown {
 		t.Errorf("after a mere restart it found %d", got)
 	}
 }
