@@ -58,6 +58,15 @@ func (p Plan) lookUp(n Network, named bool) client.Finding {
 // isFirm says that a key is or was listed, and on more than one party's word.
 func isFirm(f client.Finding) bool { return f.Score > reportedScore }
 
+// A Sifter is a [Network] that can look many keys up at less cost than one by one.
+type Sifter interface {
+	// Sift leaves out some of the keys that are surely neither listed nor remembered. It is given at least one.
+	Sift(scheme string, keys [][]byte) [][]byte
+}
+
+// leastSifted keys are worth that.
+const leastSifted = 4
+
 // gravestOf returns the gravest finding of any key. Among equals, a stamp comes before a claim.
 func gravestOf(n Network, keys [][]byte) client.Finding {
 	if len(keys) == 0 {
@@ -68,7 +77,12 @@ func gravestOf(n Network, keys [][]byte) client.Finding {
 		if !slices.Contains(n.Schemes(), scheme) {
 			continue
 		}
-		for _, key := range keys {
+		sifter, _ := n.(Sifter)
+		for rest := keys; len(rest) > 0; {
+			key := rest[0]
+			if rest = rest[1:]; sifter != nil && gravest.Status == client.NotPopular && len(rest) >= leastSifted {
+				rest, sifter = sifter.Sift(scheme, rest), nil
+			}
 			v := n.LookUp(scheme, key)
 			if unlisted := v.Status == client.NotPopular && v.Remembered == nil && !v.MemoryUnread; unlisted && gravest.Status == client.NotPopular {
 				continue // So it is for nearly all of a message's 200 keys.

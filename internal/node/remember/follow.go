@@ -156,7 +156,13 @@ func (f *follower) level() bool {
 }
 
 // unnoted returns the time of a listing that has no note yet, or 0. It may have come and expired since the last poll.
-func (f *follower) unnoted(item evidence.Item) uint32 {
+func (f *follower) unnoted(item evidence.Item) (at uint32) {
+	f.readUnnoted(func() { at = f.unnotedAt(item) })
+	return at
+}
+
+// readUnnoted lets read call unnotedAt.
+func (f *follower) readUnnoted(read func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.oldest != f.list.Oldest() {
@@ -164,6 +170,10 @@ func (f *follower) unnoted(item evidence.Item) uint32 {
 	}
 	f.store.mu.RLock()
 	defer f.store.mu.RUnlock()
+	read()
+}
+
+func (f *follower) unnotedAt(item evidence.Item) uint32 {
 	return max(f.taken[item], f.store.held[item])
 }
 

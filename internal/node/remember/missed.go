@@ -119,10 +119,14 @@ func (s *Store) Lacks(item evidence.Item, now time.Time) bool { return s.lacks(h
 func (s *Store) lacks(hash uint64, now time.Time) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	g := &s.gaps
+	return s.hasNewGap() || s.gaps.mayHide(hash, now)
+}
+
+// mayHide is lacks, for the gaps that have been found.
+func (g *gaps) mayHide(hash uint64, now time.Time) bool {
 	_, rumoured := slices.BinarySearch(g.rumours, hash)
 	_, uncovered := slices.BinarySearch(g.uncovered, hash)
-	return s.hasNewGap() || uncovered || (g.filled.Before(g.foundAt) || rumoured) && now.Sub(g.foundAt) <= MaxAge
+	return uncovered || (g.filled.Before(g.foundAt) || rumoured) && now.Sub(g.foundAt) <= MaxAge
 }
 
 // hasNewGap says whether there is one that keepFetching has yet to find, and then wakes that. The caller holds mu.

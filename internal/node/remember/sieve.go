@@ -1,7 +1,5 @@
 package remember
 
-import "math/bits"
-
 // A sieve is a Bloom filter with one word for each hash. It keeps most searches for what a file lacks from reading it.
 // At sieveBits a note, about one absent hash in a hundred passes.
 type sieve []uint64
@@ -10,9 +8,11 @@ const sieveBits = 12
 
 func newSieve(notes int) sieve { return make(sieve, 1+notes*sieveBits/64) }
 
-// place goes by the high bits for the word, so notes in order fill the sieve in order.
+// place leaves a hash's highest bits alone, since a file may have only a range of hashes.
 func (s sieve) place(hash uint64) (word *uint64, mask uint64) {
-	i, _ := bits.Mul64(hash, uint64(len(s)))
+	const placeBits = 24
+	i := hash % (1 << placeBits) * uint64(len(s)) >> placeBits
+	hash >>= placeBits
 	return &s[i], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
 }
 
