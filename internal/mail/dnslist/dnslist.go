@@ -93,82 +93,71 @@ func (s *Server) Answer(reply, datagram []byte) []byte {
 	if err != nil || h.Response || len(datagram) > maxQueryBytes {
 		return reply
 	}
-	m := dns.Message{Header: dns.Header{ID: h.ID, Response: true, OpCode: h.OpCode, RecursionDesired: h.RecursionDesired}}
-	m.CheckingDisabled = h.CheckingDisabled
-	q, err := query.Question()
-	_, more := query.Question()
+	r := response{Header: dns.Header{ID: h.ID, Response: true, OpCode: h.OpCode, RecursionDesired: h.RecursionDesired}, apex: &s.apex}
+	r.CheckingDisabled = h.CheckingDisabled
+	r.question, err = query.Question()
+	more := query.SkipQuestion()
 	offer, wellFormed := readOPT(&query)
-	labels, ours := strings.CutSuffix("."+strings.ToLower(q.Name.String()), s.zone)
-	switch {
+	labels, ours := strings.CutSuffix(strings.ToLower("."+r.question.Name.String()), s.zone)
+	switch r.offer = offer; {
 	case h.OpCode != 0:
-		m.RCode = dns.RCodeNotImplemented
+		r.RCode = dns.RCodeNotImplemented
 	case err != nil || more != dns.ErrSectionDone || !wellFormed:
-		m.RCode = dns.RCodeFormatError
+		r.RCode = dns.RCodeFormatError
 	case offer != nil && ednsVersion(offer) > 0:
-		m.Questions, m.RCode = []dns.Question{q}, badVersion
-	case !ours || q.Class != dns.ClassINET:
-		m.Questions, m.RCode = []dns.Question{q}, dns.RCodeRefused
+		r.RCode = badVersion
+	case !ours || r.question.Class != dns.ClassINET:
+		r.RCode = dns.RCodeRefused
 	default:
-		m.Questions = []dns.Question{q}
 		subject := s.read(strings.TrimPrefix(labels, "."))
-		return s.judge(reply, subject, func(reply []byte, v inlet.Verdict) []byte {
-			s.resolve(&m, subject, v)
-			return pack(reply, m, offer)
-		})
+		subject.apex = labels == ""
+		v, atOnce := s.judge(&r, subject)
+		if !atOnce {
+			return reply
+		}
+		s.resolve(&r, subject, v)
 	}
-	return pack(reply, m, offer)
+	return r.appendTo(reply)
 }
 
-func pack(reply []byte, m dns.Message, offer *dns.ResourceHeader) []byte {
-	if offer != nil {
-		addOPT(&m, offer)
-	}
-	packed, err := m.AppendPack(reply)
-	if err != nil {
-		return reply
-	}
-	return packed
-}
-
-func (s *Server) resolve(m *dns.Message, subject subject, v inlet.Verdict) {
-	q := m.Questions[0]
+func (s *Server) resolve(r *response, subject subject, v inlet.Verdict) {
 	// A branch is there even while the node is stale, so that sightings still get through a resolver.
 	if v.Stale != "" && !subject.branch {
-		m.RCode = dns.RCodeServerFailure
+		r.RCode = dns.RCodeServerFailure
 		return
 	}
-	m.Authoritative = true
+	r.Authoritative, r.epoch = true, v.Epoch
 	listed := v.Count > 0 || v.Local || v.Certified || v.Remembered || subject.test
-	switch {
-	case listed && q.Type == dns.TypeA:
-		m.Answers = record(q.Name, &dns.AResource{A: address(v)})
-	case listed && q.Type == dns.TypeTXT:
-		m.Answers = record(q.Name, &dns.TXTResource{TXT: []string{reason(subject, v)}})
-	case strings.EqualFold(q.Name.String(), s.apex.String()) && q.Type == dns.TypeSOA:
-		m.Answers = s.authority(v.Epoch)
+	switch asked := r.question.Type; {
+	case listed && asked == dns.TypeA:
+		r.answer, r.address = asked, address(v)
+	case listed && asked == dns.TypeTXT:
+		r.answer, r.text = asked, reason(subject, v)
+	case subject.apex && asked == dns.TypeSOA:
+		r.answer = asked
 	case listed || subject.branch || subject.item != "" && s.inlet.EndsAnother(subject.item):
-		m.Authorities = s.authority(v.Epoch)
 	default:
-		m.RCode, m.Authorities = dns.RCodeNameError, s.authority(v.Epoch)
+		r.RCode = dns.RCodeNameError
 	}
 }
 
-// judge returns the response, or sends it later if there is a sighting to save.
-func (s *Server) judge(reply []byte, subject subject, respond func(reply []byte, v inlet.Verdict) []byte) []byte {
+// judge returns the verdict, or sends the response later if there is a sighting to save.
+func (s *Server) judge(r *response, subject subject) (v inlet.Verdict, atOnce bool) {
 	if subject.item == "" || subject.item == inlet.EmptyMail {
-		return respond(reply, s.inlet.Standing())
+		return s.inlet.Standing(), true
 	}
 	if !subject.seen {
-		return respond(reply, s.inlet.Look(subject.item))
+		return s.inlet.Look(subject.item), true
 	}
+	kept := *r
 	v, err := s.inlet.Check(subject.item, func() func(inlet.Verdict, error) {
 		answer := s.later()
-		return func(v inlet.Verdict, err error) { answer(respond(nil, staleIf(err, v))) }
+		return func(v inlet.Verdict, err error) {
+			s.resolve(&kept, subject, staleIf(err, v))
+			answer(kept.appendTo(nil))
+		}
 	})
-	if errors.Is(err, inlet.ErrLater) {
-		return reply
-	}
-	return respond(reply, staleIf(err, v))
+	return staleIf(err, v), !errors.Is(err, inlet.ErrLater)
 }
 
 func staleIf(err error, v inlet.Verdict) inlet.Verdict {
@@ -199,13 +188,4 @@ func reason(subject subject, v inlet.Verdict) string {
 		return fmt.Sprintf("remembered age_s=%d scheme=%v epoch=%d", int64(v.Age.Seconds()), subject.item.Scheme(), v.Epoch)
 	}
 	return fmt.Sprintf("count=%d scheme=%v counted_in=%d epoch=%d", v.Count, subject.item.Scheme(), v.CountedIn, v.Epoch)
-}
-
-// authority has the epoch as its serial number.
-func (s *Server) authority(epoch uint64) []dns.Resource {
-	return record(s.apex, &dns.SOAResource{NS: s.apex, MBox: s.apex, Serial: uint32(epoch)})
-}
-
-func record(name dns.Name, body dns.ResourceBody) []dns.Resource {
-	return []dns.Resource{{Header: dns.ResourceHeader{Name: name, Class: dns.ClassINET}, Body: body}}
 }

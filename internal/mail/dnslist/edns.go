@@ -2,7 +2,11 @@ package dnslist
 
 // This file has version 0 of the DNS's extensions (RFC 6891). No option is supported, and every answer fits in 512 bytes.
 
-import dns "golang.org/x/net/dns/dnsmessage"
+import (
+	"errors"
+
+	dns "golang.org/x/net/dns/dnsmessage"
+)
 
 // badVersion has more bits than a header has room for. The rest go in the OPT record.
 const badVersion dns.RCode = 16
@@ -31,8 +35,8 @@ func readOPT(query *dns.Parser) (offer *dns.ResourceHeader, wellFormed bool) {
 
 func ednsVersion(offer *dns.ResourceHeader) uint8 { return uint8(offer.TTL >> 16) }
 
-func addOPT(m *dns.Message, offer *dns.ResourceHeader) {
-	opt := dns.Resource{Body: &dns.OPTResource{}}
-	_ = opt.Header.SetEDNS0(maxQueryBytes, m.RCode, offer.DNSSECAllowed()) // It cannot fail.
-	m.RCode, m.Additionals = m.RCode%badVersion, []dns.Resource{opt}
+func addOPT(b *dns.Builder, code dns.RCode, offer *dns.ResourceHeader) error {
+	var h dns.ResourceHeader
+	_ = h.SetEDNS0(maxQueryBytes, code, offer.DNSSECAllowed()) // It cannot fail.
+	return errors.Join(b.StartAdditionals(), b.OPTResource(h, dns.OPTResource{}))
 }

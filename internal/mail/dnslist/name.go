@@ -15,6 +15,7 @@ type subject struct {
 	item evidence.Item // "" if it names none
 	seen bool
 	test bool
+	apex bool
 	// branch is set for a name that has others beneath it. It must not get NXDOMAIN, or a
 	// resolver that asks for one label at a time would give up on all of those.
 	branch bool
