@@ -148,6 +148,7 @@ func withoutNames(words []word) []word {
 
 // appendTriples adds a hash of every three words in a row. A shorter text gives a hash for each word.
 func appendTriples(hashes []uint64, words []word) []uint64 {
+	hashes = slices.Grow(hashes, len(words))
 	for i, w := range words {
 		if len(words) < 3 {
 			hashes = append(hashes, w.hash)

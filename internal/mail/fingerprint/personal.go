@@ -85,16 +85,24 @@ func (b *body) hasOwnLink() bool {
 	return false
 }
 
-func hasDigit(text string) bool { return strings.ContainsFunc(text, unicode.IsDigit) }
+func hasDigit(text string) bool {
+	for _, r := range text {
+		if '0' <= r && r <= '9' || r > unicode.MaxASCII && unicode.IsDigit(r) {
+			return true
+		}
+	}
+	return false
+}
 
-// withNumbersJoined makes one field of a code that is written in groups.
+// withNumbersJoined makes one field of a code that is written in groups. It works in place.
 func withNumbersJoined(fields []string) (joined []string) {
 	const groupDigits, codeDigits = 3, 8
 	isNumber := func(field string, digits int) bool {
-		return len(field) <= digits && strings.Trim(field, "0123456789") == ""
+		return len(field) <= digits && (field == "" || isDigit(field[0]) && strings.Trim(field, "0123456789") == "")
 	}
+	joined = fields[:0]
 	for _, field := range fields {
-		if last := len(joined) - 1; last >= 0 && isNumber(strings.TrimRight(field, ".,"), groupDigits) && isNumber(joined[last], codeDigits) {
+		if last := len(joined) - 1; last >= 0 && isNumber(joined[last], codeDigits) && isNumber(strings.TrimRight(field, ".,"), groupDigits) {
 			joined[last] += field
 		} else {
 			joined = append(joined, field)

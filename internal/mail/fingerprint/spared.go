@@ -25,11 +25,13 @@ const sparedAsAutomatic = "it is a delivery report or other automatic mail"
 
 // written returns the start of the message's text.
 func (b *body) written() string {
-	var start []byte
+	var start strings.Builder
 	for _, p := range b.pages {
-		start = append(append(start, p.text.start...), ' ')
+		start.Grow(len(p.text.start) + 1)
+		start.Write(p.text.start)
+		start.WriteByte(' ')
 	}
-	return string(start[:min(len(start), 2*maxStartBytes)])
+	return opening(start.String(), 2*maxStartBytes)
 }
 
 // spared returns why the message is never marked, or "".

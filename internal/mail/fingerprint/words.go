@@ -3,6 +3,7 @@ package fingerprint
 // This file splits a text into words.
 
 import (
+	"math/bits"
 	"slices"
 	"strings"
 	"unicode"
@@ -366,14 +367,10 @@ func (k *token) add(r rune) {
 func (k *token) addLetter(r rune) {
 	k.letters = utf8.AppendRune(k.letters, r)
 	k.letterCount++
-	if k.consonants++; r > 'z' || isVowel(byte(r)) {
+	if k.consonants++; r > 'z' || r >= 'a' && uint32(vowels)>>(r&31)&1 != 0 {
 		k.consonants = 0
 	}
 	k.ignored = k.ignored || k.consonants >= gibberishConsonants
-}
-
-func isVowel(c byte) bool {
-	return c == 'a' || c == 'e' || c == 'i' || c == 'o' || c == 'u' || c == 'y'
 }
 
 func (t *text) endToken() {
@@ -452,6 +449,14 @@ func (t *text) addWord(w word) {
 // repeatedInFiller returns the words that a text's end repeats, if that end is filler. The others there are the text's own.
 func repeatedInFiller(words []word) (repeated []uint64) {
 	if len(words) < fillerWords {
+		return nil
+	}
+	// Most texts are told from filler by a few bits of each word.
+	var kinds uint64
+	for _, w := range words[len(words)-fillerWords:] {
+		kinds |= 1 << (w.hash % 64)
+	}
+	if bits.OnesCount64(kinds) > fillerVocabulary {
 		return nil
 	}
 	seen := make([]uint64, 0, fillerVocabulary)
