@@ -13,6 +13,8 @@ func init() {
 	if len(os.Args) > 1 && slices.Contains([]string{"run", "join", "follow"}, os.Args[1]) {
 		thrift.Slacken()
 		thrift.Start()
+	} else if len(os.Args) > 1 && slices.Contains([]string{"milter", "replay"}, os.Args[1]) {
+		thrift.FitMail()
 	}
 }
 
