@@ -164,18 +164,21 @@ func keyOf(scope Scope, kind string, value []byte) []byte {
 }
 
 func keyUnder(version string, scope Scope, kind string, value []byte) []byte {
-	text := make([]byte, 0, 128) // A message has some 200 keys, and most fit this, which stays on the stack.
+	return appendKey(make([]byte, 0, Size), append(keyPrefix(version, scope, kind), value...), markOf(version))
+}
+
+// keyPrefix is what comes before a value in the text that is hashed. It has room for any trait's.
+func keyPrefix(version string, scope Scope, kind string) []byte {
+	text := make([]byte, 0, 128)
 	for _, name := range []string{version, string(scope), kind} {
 		text = append(append(text, name...), 0)
 	}
-	sum := sha256.Sum256(append(text, value...))
-	return slices.Concat(sum[:Size-markBytes], markOf(version))
+	return text
 }
 
-// distinct sorts in place, and drops repeats.
-func distinct(hashes []uint64) []uint64 {
-	slices.Sort(hashes)
-	return slices.Compact(hashes)
+func appendKey(keys, text, mark []byte) []byte {
+	sum := sha256.Sum256(text)
+	return append(append(keys, sum[:Size-markBytes]...), mark...)
 }
 
 func pairOf(a, b uint64) uint64 { return scramble(scramble(a) + b) }
