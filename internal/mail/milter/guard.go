@@ -57,23 +57,42 @@ type guarded struct {
 	net.Conn
 	in      *bufio.Reader
 	checked []byte // What is still unread of the last packet.
+	// passing is how much is still unread of a piece of the body, which needs no check but of its length.
+	passing int
 	release func()
 }
 
 func (c *guarded) Read(p []byte) (n int, err error) {
-	if len(c.checked) == 0 {
+	if len(c.checked) == 0 && c.passing == 0 {
 		// This also replaces the one second that the library allows for a first packet.
 		_ = c.SetReadDeadline(time.Now().Add(maxIdle)) // If it fails, so does the read.
-		if c.checked, err = readPacket(c.in); err != nil {
+		if err := c.nextPacket(); err != nil {
 			return 0, err
 		}
-		if c.checked[lengthBytes] == 'C' {
-			c.checked = withCaller(c.checked, c.RemoteAddr())
-		}
+	}
+	if c.passing > 0 {
+		n, err = c.in.Read(p[:min(len(p), c.passing)])
+		c.passing -= n
+		return n, err
 	}
 	n = copy(p, c.checked)
 	c.checked = c.checked[n:]
 	return n, nil
+}
+
+func (c *guarded) nextPacket() error {
+	size, err := packetSize(c.in)
+	if err != nil {
+		return err
+	}
+	if head, err := c.in.Peek(lengthBytes + 1); err != nil || head[lengthBytes] == 'B' {
+		c.passing = size
+		return err
+	}
+	if c.checked, err = readPacket(c.in); err == nil && c.checked[lengthBytes] == 'C' {
+		c.checked = withCaller(c.checked, c.RemoteAddr())
+	}
+	return err
 }
 
 func (c *guarded) Close() error {
@@ -81,17 +100,26 @@ func (c *guarded) Close() error {
 	return c.Conn.Close()
 }
 
-// readPacket returns a packet with its length.
-func readPacket(in *bufio.Reader) ([]byte, error) {
+// packetSize returns that of the next packet, with its length.
+func packetSize(in *bufio.Reader) (int, error) {
 	head, err := in.Peek(lengthBytes)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	length := binary.BigEndian.Uint32(head)
 	if length == 0 || length > maxPacketBytes {
-		return nil, fmt.Errorf("a packet of %d bytes is not the milter protocol", length)
+		return 0, fmt.Errorf("a packet of %d bytes is not the milter protocol", length)
 	}
-	packet := make([]byte, lengthBytes+length)
+	return lengthBytes + int(length), nil
+}
+
+// readPacket returns a packet with its length.
+func readPacket(in *bufio.Reader) ([]byte, error) {
+	size, err := packetSize(in)
+	if err != nil {
+		return nil, err
+	}
+	packet := make([]byte, size)
 	if _, err := io.ReadFull(in, packet); err != nil {
 		return nil, err
 	}

@@ -25,6 +25,8 @@ const (
 	maxPortConnections = 500
 	// maxRequestHeaderBytes has room for a thousand recipients, and bounds what a stranger's connection holds.
 	maxRequestHeaderBytes = 64 << 10
+	// maxReadBytes of a message are read at a time.
+	maxReadBytes = 128 << 10
 	// slowClient is how long a filter may take over a message, or stay idle.
 	slowClient = 30 * time.Second
 	// filtersPatience is that of each recipe in contrib.
@@ -76,7 +78,8 @@ func (s *Scanner) answer(w http.ResponseWriter, r *http.Request, log *slog.Logge
 	in.Date(time.Now().Add(-access.Waited(r)))
 	in.SetPatience(filtersPatience)
 	in.setEnvelope(r.Header)
-	if err := copyMessage(in, r.Body); err != nil {
+	in.expected = int(min(r.ContentLength, MaxMessageBytes))
+	if err := copyMessage(in, bufio.NewReaderSize(r.Body, min(in.expected, maxReadBytes))); err != nil {
 		http.Error(w, "the message was cut short", http.StatusBadRequest)
 		return
 	}
