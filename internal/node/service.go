@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"runtime"
 	"sync"
 	"time"
 
@@ -31,6 +32,7 @@ func (d *driver) With(use func(clock.Time, peer.Machine)) {
 }
 
 func (d *driver) AwaitDurable(ctx context.Context, mark peer.Mark) error {
+	runtime.Gosched() // Or on one thread each call would begin its sync ahead of the others that are ready, and share it with none.
 	for {
 		d.mu.Lock()
 		durable, err := d.machine.Durable()
