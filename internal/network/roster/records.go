@@ -74,6 +74,11 @@ func (s *records) from(at int) string {
 	if s.file == nil {
 		return s.text.String()[at:]
 	}
+	return s.fromFile(at)
+}
+
+// fromFile is apart since its frame is large, and would have each call to the API grow its stack.
+func (s *records) fromFile(at int) string {
 	length := 2 * maxMemberSize
 	if e := s.last.Load(); e != nil && at >= e.at && at < e.at+len(e.text) {
 		if min(at+maxMemberSize, s.size) <= e.at+len(e.text) {
