@@ -37,6 +37,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [event-time](event-time.md) | in the streams build, a report is true for ever, and a prover needs no debts |
 | [spares-with-no-window](spares-with-no-window.md) | how late reports meet where the window is one epoch; why not by a whole keeper |
 | [an-ordinary-outage](an-ordinary-outage.md) | why a long cut now costs seconds, and a power cut with a member away does only on trusted disks |
+| [open-wrong-answers](open-wrong-answers.md) | a fix that was built and run for each of eight wrong answers, and what six of them broke |
 | [the-lease](the-lease.md) | why a new listing waits, and for how long |
 | [the-long-lease](the-long-lease.md) | why a listing waits 16 s among over 65 members, and the cheaper ways that we found or rejected |
 | [notes-have-whole-items](notes-have-whole-items.md) | why past listings are fetched with their fingerprints, and what that costs |

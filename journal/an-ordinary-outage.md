@@ -3,7 +3,7 @@
 **The problem.** A model that played ordinary faults on real processes, with the settings of `init`, found one that cost more than seconds. After a power cut from which one member stayed away, 99% of unlisted mail got no verdict for 17 to 19 minutes.
 The aim was 30 s by default, with no wrong denial.
 
-**That aim is missed, and cannot be met.** A power cut or a crash of most nodes, with a member away, costs seconds only with `trust_disk`. A long cut (A60), and a reboot beside a bare majority (K213), now end on the authorities' word.
+**That aim is missed, and cannot be met.** A power cut or a crash of most nodes, with a member away, costs seconds only with `trust_disk`. A long cut (A60) now ends on the authorities' word. That also bounds the wait after a reboot beside a bare majority (K213).
 
 ## Two fears under one name
 
@@ -39,15 +39,19 @@ One form may be safe: the memo counts only within some seconds of its last note,
 
 ## Results
 
-Seven real nodes and four authorities, as `init` makes them, with 14 fingerprints a second at each. One run each, on two cores that other work kept about 90% busy. The time is the longest for which a running node gave no verdict.
+Seven real nodes and four authorities, as `init` makes them, with 14 fingerprints a second at each. One run each unless it says so, on two cores that other work kept about 90% busy. The time is the longest for which a running node gave no verdict.
 
 | the outage; one of seven stays away | no verdict | tallies stale 45 s later |
 |---|--:|--:|
 | a power cut | 1,074 s | |
-| that, with `trust_disk` | 3.8 s | 0 of 20 |
+| that, with `trust_disk`, in three runs | 3.8, 18.1 and 3.7 s | 0 of 20 |
 | a cut into three and three, for 20 minutes | 9.7 s after the heal | |
 | with the memo's rule, now out: a crash of 30 s; that with three away | 4.1 s; 3.9 s | 0 of 20 |
 | with that rule: a crash of 15 minutes | 3.8 s | |
+
+The slowest run with `trust_disk` shared its cores with two simulations, and we did not trace it.
+
+In virtual time the word also has three of five flag at once after a reboot. On real processes their heads were back in 6 s, but all then said that clearings may be missing, and were still stale after 90 s. That fear is of the disk, so the word cannot end it. By reading it lasts four epochs, where the old wait had no end.
 
 No run had a wrong denial. From 10 to 12 s after the long cut, two of 1,888 answers gave a count of 4 for 6 holders. The script calls that wrong, though promise 1 gives two epochs from a heal.
 

@@ -6,3 +6,5 @@
 
 **Why no rule can help.** In three epochs the authorities can drop the four and admit others, who list with the fifth.
 The four see the same either way, and `TestPeersThatWereDroppedWhileCutOffDoNotVouchForEachOther` is that other story. Only the authorities could tell them apart, and no answer may wait for those.
+
+**Since then,** [the authorities' word](../an-ordinary-outage.md) ends the wait, if a quorum of them answer.

@@ -18,3 +18,5 @@ If it hears them, liars list lapsed items at will, and reports of spam refuse ma
 **Tests.** `TestWhatTheSmallerSideSavesOutlastsALongCut` (internal/lab/ambush), `TestWhatLapsesIsKeptForAsLongAsAProofIsValidOrThereIsRoom` (internal/core/list), and there `TestALateProofIsHeardHoweverMuchHasBeenListedSince`, which is expected to fail.
 
 **Cost.** The memory is not on disk. So after most jurors have restarted, a true item of the last week can be listed once more, and not only in the next 64 epochs.
+
+**Since then,** [filters](../open-wrong-answers.md#y21-is-fixed) have closed what remained, and that test passes.

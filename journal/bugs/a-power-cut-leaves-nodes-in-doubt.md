@@ -14,3 +14,5 @@ Without that excuse, 2 of 40 soak seeds with two juries and a third of liars fai
 **The soak can draw this.** In `tallylab soak --replay 88`, nine honest peers of 47 are wiped while all 15 liars are slow. That leaves 23 sound votes, and a firm head takes 24. The checker does not excuse that, so it reports `listed` and `stale`; no answer is wrong.
 The seed passed at `e5818cad`, and a bisection named `7eec4cd8`. But it fails with that rule undone too, so we take it that a slow liar's vote used to come in time.
 One thing there is not traced: for nine seconds after the heal, the wiped peers had the updates but no whole head. [It has been since](../heads-in-trouble.md#seed-88).
+
+**Since then,** [two fixes](../an-ordinary-outage.md) were built, and each denied listed items.

@@ -166,6 +166,7 @@ func TestTheAuthoritiesWordMakesNoSnapshotSoundAndDoesNotLast(t *testing.T) {
 	w.denyNothing(rules.Retain*w.Genesis.Epoch, item, six)
 }
 
+// This is the core alone. A node among five or seven also waits for clearings.
 func TestARebootedBareMajorityFlagsOnTheAuthoritiesWord(t *testing.T) {
 	for members, up := range map[int]roster.ID{3: 2, 5: 3, 7: 4} {
 		t.Run(fmt.Sprint(up, " of ", members), func(t *testing.T) {
