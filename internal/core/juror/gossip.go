@@ -165,6 +165,9 @@ func (j *Juror) askProposer(now role.Moment, proposer roster.ID, p point, loud b
 	if (p.lot()/2+uint64(j.seat.Router.Place.Seat))%uint64(1+len(j.circle)) >= firstSeats {
 		wait += 2 * trip(now)
 	}
+	if j.rank == j.lead { // It is told by whoever has the proof. Rivals who only name it must not be asked before those.
+		wait += 2 * trip(now)
+	}
 	j.note(now, proposer, p, loud, wait)
 }
 
