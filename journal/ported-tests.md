@@ -518,3 +518,10 @@ Its upgrades set `trust_anyone`, as the changelog says. Another model read and a
 | `sim.TestHalfBusyMachinesGetThroughARosterChange` | The test that had taken its name, and is otherwise unchanged |
 | `shelf`'s tests of rewrites | They choose among records, where they chose among entries, and keep every note as before |
 | `browser.TestTheLiveView` | The demo now has claims and the trust of `init`, under which a third of liars really get a newsletter `reported`. It wanted "Not listed", and now wants "Only reported". It still wants none of the honest relays to flag it |
+
+## When jurors came to push first proofs
+
+| test | as strict? |
+|---|---|
+| `ambush.TestAttacksReachHonestPeers/shout` | It wants twice the calm's first proofs, as before, but counts only those on paths, which is how that attack sends them. A calm liar's core now pushes some to its mates |
+| the transcript `juror/testdata/lead.txt` | Its first scene begins after the jury's opening, and its output is unchanged. A new scene has the opening |

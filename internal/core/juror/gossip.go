@@ -9,6 +9,7 @@ import (
 
 	"github.com/samber/lo"
 
+	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
@@ -25,6 +26,8 @@ type teller struct {
 	// No first proof is fetched behind a recount. Loud ones are many and come late, and so make every neighbour distrusted.
 	fetchers [loud + 1]*gossip.Fetcher
 	hedgeAt  time.Duration
+	// pushes has a token for each proof that it may send to all its mates unasked.
+	pushes flow.Bucket
 }
 
 type news struct {
@@ -34,10 +37,13 @@ type news struct {
 	byPath bool
 }
 
-func newTeller(mates []roster.ID, random *rand.Rand) teller {
-	circle := slices.Clone(mates)
+// newTeller lets each member of a committee push somewhat more than its share of the listings that so many peers usually have.
+// Where every member gets each proof at the same time, that is all that pushing can waste.
+func newTeller(seat role.Seat, random *rand.Rand) teller {
+	const peersPerPush, burst = 40, 8
+	circle, peers := slices.Clone(seat.Router.Mates), min(seat.Rules.Roster.Len(), 1000)/seat.Sizes().Juries
 	random.Shuffle(len(circle), func(a, b int) { circle[a], circle[b] = circle[b], circle[a] })
-	t := teller{circle: circle}
+	t := teller{circle: circle, pushes: flow.NewBucket(float64(peers)/peersPerPush, burst)}
 	for of := range t.fetchers {
 		t.fetchers[of] = gossip.NewFetcher(gossip.Proofs)
 		t.fetchers[of].Widens = class(of) != loud
@@ -59,6 +65,15 @@ func (j *Juror) note(now role.Moment, from roster.ID, p point, isLoud bool, wait
 
 func (t *teller) announce(c *openCase) {
 	t.untold[0] = append(t.untold[0], news{c.name(), c.class.mayBeJunk(), c.byPath && c.class == listing})
+}
+
+// push sends its mates and the lead a short first proof that has come by the juror's path before any of them had it. A ballot waits
+// for its newest entry to reach nearly every voter, and by names that takes five hops.
+func (j *Juror) push(now role.Moment, x *exhibit) {
+	if x.byPath && x.intake == &j.firsts && x.bytes <= waitingBytes(params.LongBytes) && now.Tempo <= 1 && j.pushes.Take(now.Mono) {
+		to := lo.Without(lo.Union(j.circle, j.jury.Jurors[j.lead:][:1]), j.seat.Self)
+		j.send(j.seat.Rules.Message(x.proof, j.jury.Epoch).ForEach(to)...)
+	}
 }
 
 // tell ends a tick. The lead is told at once by whoever may be the first to have a listing, and by a proposer, who would have to propose whatever that lacks.

@@ -212,7 +212,10 @@ func TestAttacksReachHonestPeers(t *testing.T) {
 		{trace.Line{Attack: trace.Whisper}, false, func(s *stage) bool {
 			return s.saying(nil, scene.FirstProofs) > 0 && s.saying(func(m wire.Message) bool { return m.Routed }, scene.FirstProofs) == 0
 		}},
-		{trace.Line{Attack: trace.Shout}, false, more(2, scene.FirstProofs)},
+		{trace.Line{Attack: trace.Shout}, false, func(s *stage) bool {
+			routed := func(m wire.Message) bool { return m.Routed }
+			return s.saying(routed, scene.FirstProofs) > 2*calm.saying(routed, scene.FirstProofs)
+		}},
 		{trace.Line{Attack: trace.Creep}, false, func(s *stage) bool {
 			return s.saying(s.proves(func(p rules.Proof) bool { return len(p.Reports) == s.Roster.Sizes.Need+2 }), scene.Recounts) > 0
 		}},
