@@ -10,7 +10,7 @@ import (
 )
 
 // maxBatch bounds the memory of a check, and what one false signature wastes. Larger batches are hardly cheaper.
-const maxBatch = 512
+const maxBatch = 1024
 
 // weightBytes is the size of the secret weights, without which two false signatures could cancel.
 const weightBytes = 16
