@@ -89,7 +89,7 @@ func (p *Plane) sweepShelves() {
 		if t.contents != nil {
 			swept = t.ready && t.swept >= len(t.own)
 		}
-		if swept || len(p.asking) >= maxAsking || !p.summed(t) && !p.glance(t) || !p.open(t) {
+		if swept || len(p.asking) >= maxAsking || !p.openToKnow(t) {
 			continue
 		}
 		served := p.servedRows(t)

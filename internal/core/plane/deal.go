@@ -67,7 +67,7 @@ func (p *Plane) setDealRate() {
 // deal takes what has been recalled first, and then the newest rows.
 func (p *Plane) deal() {
 	p.dealRecalled()
-	for t := p.undealt(); t != nil && p.open(t) && p.mayDeal(0) && p.dealLast(t); {
+	for t := p.undealt(); t != nil && p.openToKnow(t) && p.mayDeal(0) && p.dealLast(t); {
 		t = p.undealt()
 	}
 	if p.withheld && !p.dealsWindow() {

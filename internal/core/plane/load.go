@@ -20,8 +20,11 @@ func (p *Plane) open(t *table) bool {
 	return t.ready
 }
 
-// glance is open for a table's summary alone. An old shelf that nothing else asks for leaves memory as soon as it has been read.
-func (p *Plane) glance(t *table) bool {
+// openToKnow is open for one who may need only the table's summary. An old shelf with nothing to do then leaves memory as soon as it has been read.
+func (p *Plane) openToKnow(t *table) bool {
+	if p.summed(t) {
+		return p.open(t)
+	}
 	if t.contents == nil {
 		p.beginLoading(t)
 		t.usedAt = unused
@@ -60,7 +63,7 @@ func (p *Plane) loadTables() {
 		}
 		if p.load(t, func() bool { return p.work > 0 }) {
 			p.loading = p.loading[1:]
-			p.unloadIf(func(t *table) bool { return t.usedAt == unused && t.unsaved == 0 && !p.recent(t.epoch) })
+			p.unloadIf(func(t *table) bool { return t.usedAt == unused && t.unsaved+t.undealt == 0 && !p.recent(t.epoch) })
 		}
 	}
 }

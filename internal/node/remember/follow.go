@@ -193,6 +193,9 @@ func (f *follower) hold() (held map[evidence.Item]uint32, missed int) {
 	f.take()
 	f.store.mu.Lock()
 	defer f.store.mu.Unlock()
+	if len(f.store.held) == 0 { // As it usually is.
+		f.store.held, f.taken = f.taken, nil
+	}
 	for item, at := range f.taken {
 		f.store.held[item] = max(f.store.held[item], at)
 	}
