@@ -27,6 +27,8 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [refusing-any-relay](refusing-any-relay.md) | how a full node refuses mail, in whatever order its relay sends it |
 | [late-proofs](late-proofs.md) | a committee proves what is unlisted, however late |
 | [junk](junk.md) | what a flood of claims costs under streams, and the rations that bound it |
+| [junk-on-thin-lines](junk-on-thin-lines.md) | why fast peers' floods made thin ones stale, and what yields now |
+| [what-a-juror-verifies](what-a-juror-verifies.md) | draws, long junk, batches, and the waits at a change of jury |
 | [streams](streams.md) | the counting plane that is to replace the present one: one store, cursors on links, and what it costs so far |
 | [overload-in-streams](overload-in-streams.md) | what a peer refuses under streams, at what pace it takes that later, and what goes first on a thin line |
 | [where-the-time-goes](where-the-time-goes.md) | the main job, phase by phase, beside the limits of the hardware |

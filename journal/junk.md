@@ -92,7 +92,7 @@ In the simulator, `TestAFloodCostsNoMoreForBeingLarger` holds CPU, bytes and lis
 
 ## Tests that are still open
 
-- **`TestTheSeedWithAFloodOnThinLines` is marginal.** In each failure one peer is stale for just over the 5 s that are allowed. On a thin peer, junk took about 200 kB/s as proofs and their names, and 100 as reports that seals had named.
+- **`TestTheSeedWithAFloodOnThinLines` was marginal,** and has [since been mended](junk-on-thin-lines.md). In each failure one peer is stale for just over the 5 s that are allowed. On a thin peer, junk took about 200 kB/s as proofs and their names, and 100 as reports that seals had named.
   It passed on an early commit, failed at 5.1 s, passed once the loud share fell with the tempo, and failed at 5.9 s on the last. A share of one, in place of three, passed its one run, but five large relays then confirm too little. Fast sealers still have a thin mate fetch all that they seal.
 - **The planted bug "a jury takes junk and real mail in the order of their coming" is not caught under streams.** Only about 200 of the scene's 1,500 junk items a second now gather enough reports, so no backlog forms, and `TestJunkBuriesNoRealCampaign` no longer tests the jury's order.
   Taking out the liars' refusal of mail, then the plane's limit too, and playing it under claims did not change that. The bug does fail `TestAFloodOfClaimsBuriesNothing`, but only since every item then waits for a slow beat. It needs a scene in which liars send the proofs.
@@ -105,6 +105,6 @@ In the simulator, `TestAFloodCostsNoMoreForBeingLarger` holds CPU, bytes and lis
 - A lying sealer can have its mates store twice a sealer's ration.
 - A lying carrier can send honest holders' reports in the slow lane. Enough such holders may lift the budget to its higher limit.
 - In the `junk` workloads a liar's own node refuses mail as an honest one does, so those floods are weaker than a real liar's. The attack `flood` goes round that.
-- Beyond 1,024 members claims are drawn, and cost seven times as much to verify. None of this was measured there, and 3,000 on 640 cores collapsed.
+- Beyond 1,024 members claims are drawn, and cost seven times as much to verify. None of this was measured there, and 3,000 on 640 cores collapsed. Juries have [since stopped checking most draws](what-a-juror-verifies.md).
 - The jury's own ration is unchanged. Liars who send their own proofs can have about 10,000 reports a second verified there (arithmetic).
 - A large relay's slow lane is first come, first served, at an equal share with each flooder's. If liars swallow its Ask, its report waits for the retry, which is the tail of the time to score.
