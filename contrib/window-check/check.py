@@ -14,6 +14,7 @@ import traceback
 
 sys.dont_write_bytecode = True
 
+import bursts, restarts, versions  # These add their scenes.
 from clients import Clients
 from network import Network
 from plants import missed

@@ -47,12 +47,16 @@ class Clients:
         self.repeat(0.7, lambda: self.ask(n))
 
     def campaign(self, holders: list[int], span_s: float = 0) -> Campaign:
-        c = Campaign(self.dice.randbytes(20).hex(), {n: Copy() for n in holders})
+        c = Campaign(self.dice.randbytes(20).hex(), {})
         self.record.campaigns[c.fingerprint] = c
-        self.order.append(c.fingerprint)
         for n in holders:
-            heapq.heappush(self.later, (time.time() + self.dice.uniform(0, span_s), n, c.fingerprint))
+            self.add_copy(c, n, span_s)
+        self.order.append(c.fingerprint)
         return c
+
+    def add_copy(self, c: Campaign, n: int, span_s: float) -> None:
+        c.copies = c.copies | {n: Copy()}
+        heapq.heappush(self.later, (time.time() + self.dice.uniform(0, span_s), n, c.fingerprint))
 
     def offer(self) -> None:
         """Most campaigns have no holder to spare, so that one lost copy shows. Half of them trickle in."""

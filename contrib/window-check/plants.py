@@ -48,6 +48,7 @@ def planted(record: Record) -> dict[str, Record]:
         rules.UNDENIED: with_lookups(shown, lookup(zero + 1, denied)),
         rules.REMEMBERED: with_lookups(shown, lookup(late, denied)),
         rules.CURRENT: with_lookups(lookup(late, {"status": "stale"}, final=True)),
+        rules.CHECKS_COUNTED: dataclasses.replace(base, checks={ITEM: 0}),
         rules.ALIVE: dataclasses.replace(base, died=["n0"]),
     }
 

@@ -54,6 +54,8 @@ class Record:
     outages: list[tuple[float, float]] = dataclasses.field(default_factory=list)
     # The highest count of each campaign after one further copy.
     again: dict[str, int] = dataclasses.field(default_factory=dict)
+    # The tally of each sampled digest whose Pyzor check one node confirmed, or None if that was stale.
+    checks: dict[str, int | None] = dataclasses.field(default_factory=dict)
     # When each node began to run the program under test, if an earlier release founded the network.
     upgraded: dict[int, float] = dataclasses.field(default_factory=dict)
     # Their claims stay in tallies, but list nothing once their keys have retired.

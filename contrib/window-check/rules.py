@@ -22,6 +22,7 @@ CUT_OFF = "4: a node that is cut off says so"
 UNDENIED = "5: what was shown is not denied"
 REMEMBERED = "5: what was shown is remembered"
 CURRENT = "4: all answers are current in the end"
+CHECKS_COUNTED = "7: a confirmed check is tallied"
 ALIVE = "no process exits by itself"
 
 
@@ -47,6 +48,8 @@ class Verdict:
             owed = self.owed(Campaign(f, stayed))
             if owed >= record.need:
                 self.check(LISTED_AGAIN, 4 * count >= 3 * owed, None, f, f"count {count}")
+        for f, tallied in record.checks.items():
+            self.check(CHECKS_COUNTED, tallied == 1, None, f, f"count {tallied}")
         self.check(ALIVE, not record.died, None, "", str(record.died))
 
     def is_ours(self, a: Answer) -> bool:
