@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
@@ -82,6 +84,8 @@ type slice struct {
 	runs    map[int]bool // by committee
 	running []*node
 	liars   []int // of those
+	// honestStandIns and lyingStandIns bound the holders of an item.
+	honestStandIns, lyingStandIns int
 
 	juries  map[uint64][]*rules.Jury
 	rations map[int]*flow.Ration // by committee, as its provers have it
@@ -190,6 +194,8 @@ func (s *slice) choose() error {
 			n.core = &coreClock{draws: s.draws}
 		}
 	}
+	s.lyingStandIns = lo.CountBy(s.nodes, isLiar) - len(s.liars)
+	s.honestStandIns = s.Nodes - len(s.running) - s.lyingStandIns
 	if 2*len(s.running) > s.Nodes {
 		return fmt.Errorf("%d of %d peers would run, which leaves too few stand-ins; simulate the whole network", len(s.running), s.Nodes)
 	}

@@ -64,7 +64,7 @@ func (s *slice) startCampaigns() {
 // begin has a campaign reported to its keepers, if those are loaded, and otherwise proved by stand-ins. Liars bury half.
 func (s *slice) begin(c *campaign) {
 	loaded := func(committee int) bool { return slices.Contains(s.loaded, committee) }
-	c.began = s.now
+	c.began, c.reports = s.now, min(c.reports, s.honestStandIns)
 	c.item = s.itemWhere(oneOf(s.world, plain, buried), func(a rules.Assignment) bool { return loaded(a.Home) || !s.runs[a.Home] })
 	assigned := s.rules.Assign(c.item)
 	listed := c.reports >= s.rules.Roster.Sizes.Need
@@ -72,7 +72,7 @@ func (s *slice) begin(c *campaign) {
 		s.bury(c.item)
 	}
 	if s.keptByLoaded(assigned) {
-		holders := s.draw(min(c.reports, s.Nodes/3), isAnyone)
+		holders := s.draw(c.reports, isAnyone)
 		s.random.Shuffle(len(holders), func(a, b int) { holders[a], holders[b] = holders[b], holders[a] })
 		for i, holder := range holders {
 			s.after(c.at(i+1)-s.now, func() { s.single(s.stamp(c.item, holder, s.rules.Rate()), loaded(assigned.Home)) })

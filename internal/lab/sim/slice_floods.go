@@ -34,7 +34,7 @@ func (s *slice) startFlood() {
 	// Provers give half of a flood's share to first listings, and half to recounts.
 	sizes := s.rules.Roster.Sizes
 	share, juries := float64(sizes.PlannedListings)/2, float64(sizes.Juries)
-	longest := max(sizes.Need, min(sizes.Sample, int(float64(s.Nodes)/6*s.rules.Rate())))
+	longest := max(sizes.Need, min(sizes.Sample, s.lyingStandIns, int(float64(s.Nodes)/6*s.rules.Rate())))
 	s.atRate(min(s.Fakes, share)/juries, func() { s.proveJunk(sizes.Need, true) })
 	s.atRate(min(s.Fakes, share*float64(sizes.Need)/float64(longest))/juries, func() { s.proveJunk(longest, true) })
 }
