@@ -49,7 +49,7 @@ A longer tick [adds 0.4 s or more](tick.md) to a listing. To have its saving wit
 | Follow an urgent frame with a datagram | Operators would have to open a second port, and strangers could keep a node awake |
 | **Read the links every 50 ms, and act only if there is a reason** | Chosen. It needs nothing of the protocol or the drivers, so the simulator runs it too |
 
-`core/peer/nap.go` has the rule. A peer naps only while it is current, its streams wait for their slots, its last tick left most of its budgets, and no jury waits for it. So quiet networks and backlogs are served as before.
+We built none of the first three. `core/peer/nap.go` has the rule. A peer naps only while it is current, its streams wait for their slots, its last tick left most of its budgets, and no jury waits for it. So quiet networks and backlogs are served as before.
 Pages, Wants, Bodies, Acks, recounts and loud messages wait for up to 100 ms more. Anything else ends the nap, so a liar can at worst restore the old cost.
 
 The first version also stayed awake while an update was being fetched, and for a second after any question. Among 120 simulated peers it then skipped one tick in twenty. The reply to a fetch ends a nap anyway.
@@ -63,7 +63,8 @@ The first version also stayed awake while an update was being fetched, and for a
 | **700, naps** | 1.91, 3.90 | 21.5 | none | 3.82; 2.81 | 4 |
 | 700, and links read every 50 ms | 2.12, 3.79 | 27.0 | 1 `stale` | 3.88; 2.75 | 4 |
 
-† These runs were cut off 9 s after their mail ended, so items that were later than that are not in the times. This one had 670 checks of listings, and the next 1,162.
+These runs had no audit, and were cut off 9 s after their mail ended. So they time only the items that had been listed for an epoch by then, which is about a third, and leaves the slowest out.
+† This one judged 670 items, and the next 1,162.
 
 A crowded machine spends the saving on a quicker tempo, so it shows as time and not as CPU. At tempo 4 ticks are 200 ms apart already, and we cannot say why naps helped there, other than by chance.
 In simulations among 120, on three seeds, the median time to score went from 2.42, 1.26 and 1.61 s to 2.49, 1.26 and 1.64. The p99 went from 3.96, 2.06 and 2.36 to 3.74, 2.00 and **2.86**.
@@ -76,7 +77,7 @@ At tempo 1 they take a sixth of an ordinary node: 3.5 updates a second, at 1.6 m
 |---|---|
 | Prepared lines for the generator | It gained 5% [before](certificates-together.md#not-built), as the sum of keys is new each time |
 | The proposer adds a witness that spares the final exponentiation | By arithmetic a third of a lone check, and nothing in a batch. It needs a Miller loop of our own, and a new format for certificates |
-| A pairing in AVX-512 assembly | Perhaps twice as fast, but no maintained Go library has one, and a rare error in ours would split a network |
+| A pairing in AVX-512 assembly | Perhaps twice as fast, but we know of no maintained Go library that has one, and a rare error in ours would split a network |
 | A head that vouches for what it names | Mail is scored at the certificate, seconds before any head names it |
 | Schnorr signatures by the jury | A twentieth of the cost, but signers must be known before they sign, so each liar can spoil a ballot |
 
