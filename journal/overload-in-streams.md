@@ -21,11 +21,12 @@ These scenes are chaotic: one of them gave 7,131 confirmed campaigns, and then 4
 | That rule refused mail for 25 s after a roster change | A version has the same grace as a cut | none late |
 | Five relays' provers saw a burst at different times, and stopped them at 4,400 and at 9,600 reports. Copies that far apart never count together | A full machine stops some way ahead of its receipts | at 4,200 they stopped within 600 of each other |
 
-That distance was 3,500, and its margin was thin. With 3,150 the test had 6,599 confirmed campaigns, and it needs 6,680. With 4,200 it had 7,935, of which 38 were late. After the switch it failed, as did one more test, and timelines of single holders showed three causes:
+That distance was 3,500, and its margin was thin. With 3,150 the test had 6,599 confirmed campaigns, and it needs 6,680. With 4,200 it had 7,935, of which 38 were late. After the switch it failed, as did one more test, and timelines of single holders showed four causes:
 
 | cause | change | before | after |
 |---|---|---|---|
 | The stop counted receipts twice, and those come at random. So holders of the same mail stopped between 5,900 and 8,400 | Count what was taken | 5,936 campaigns | 8,264, the slowest in 17 s of 20. At 7,000 in place of 6,300: 8,800, and 19.9 s |
+| A heavy holder did not count itself among those who draw on the flood budget. So it took the other four for a flood, and rationed them, where its mates did not | It counts itself | with a cheaper plane, 7,665 campaigns, of which 1,010 were late | 8,863, the slowest in 17.6 s. A stop at 5,250 gave only 6,549, so the margin is still narrow |
 | The pace shrank while the machine was strained by other holders' batches, down to 4 a second. A batch of 500 then waited for two minutes | It never shrinks, and only pauses | 1,617 deliveries were never accepted | all were |
 | In a quiet moment the pace grew to 670 a second, on lines that had saved 25. That called every number, so all holders let their batches in at once | It stays within twice what has been saved | one item late, after the change above | none; the slowest in 20 s of 40 |
 

@@ -18,7 +18,7 @@ We applied the patch on a branch, ran the whole CI first, and then ran the simul
 |---|---|---|
 | `sim.TestARosterChangeMakesNoBurstOfWork` | Traffic was 9.8 times the calm's, where it allows twice. A weaker replacement failed too | [A paced hand-over](what-a-version-moves.md). The test is back as it was |
 | `sim.TestTheSeedWithAFloodOnThinLines`, `TestThinLinesStayCurrentWhileFastPeersListAFlood` | Thin peers were stale for 5.9 and 11.7 s | [Junk yields on a link with a queue](junk-on-thin-lines.md) |
-| `sim.TestLargeRelaysConfirmNoMoreThanIsListedInTime`, `TestAllThatIsConfirmedOfABurstBeyondTheHardwareIsListed` | Too little mail was taken | [Three changes to the pace](overload-in-streams.md#refusing-mail) |
+| `sim.TestLargeRelaysConfirmNoMoreThanIsListedInTime`, `TestAllThatIsConfirmedOfABurstBeyondTheHardwareIsListed` | Too little mail was taken | [Four changes to the pace and the budget](overload-in-streams.md#refusing-mail) |
 | `e2e.TestAFullNodeOfTheLargestNetworkMeetsItsMemoryTarget` | 114 MiB, where it allows 112 | Smaller rows, and less garbage |
 | `sim.TestASliceListsDrawnClaims`, in both lengths | One of two items was not listed | The model was wrong: its twins never proved. [Its audit changed too](ported-tests.md) |
 | `sim.TestOverloadedMachinesGoOnListing`, the short form | Nothing was refused or dropped | [The test](ported-tests.md): so short an overload needs neither |

@@ -54,6 +54,7 @@ func (p *Plane) Observe(now role.Moment, r evidence.Report, marks Marks) bool {
 		}
 		if p.allowed(t, r.Holder, at, marks) <= 0 {
 			marks |= Slow
+			p.floods.drawn[r.Holder] = now.Mono // Its mates count it, and it must not take for a flood what they do not.
 		}
 	}
 	if !p.add(t, name, r, marks) {
