@@ -125,6 +125,9 @@ func (p *Peer) adopt() {
 	}
 	if p.counted != nil && p.counted.seated() {
 		p.proved.settled = p.counted.prover.Settled(p.now)
+		if t.seated() && t != p.counted {
+			t.prover.Succeed(p.now, p.counted.prover)
+		}
 	}
 	if t.seated() {
 		t.prover.SettledBefore = p.proved.settled

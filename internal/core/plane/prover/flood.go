@@ -55,6 +55,13 @@ func newFlood(seat role.Seat, planned float64) flood {
 	}
 }
 
+// Succeed takes over what the last version's prover knew of floods. The first sweep would otherwise prove a whole window of junk as ordinary mail.
+func (p *Prover) Succeed(now role.Moment, last *Prover) {
+	p.ration.Succeed(now.Mono, last.ration)
+	p.flood.presence.Succeed(now.Mono, last.flood.presence)
+	p.flood.share, p.flood.harmsUntil = last.flood.share, last.flood.harmsUntil
+}
+
 func (f *flood) queues() []*queue { return []*queue{f.firsts, f.recounts, f.long} }
 
 func (f *flood) queueFor(next plan) *queue {
