@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 )
@@ -17,6 +19,8 @@ type dealer struct {
 	// dealRate is in rows a second. It never falls, and deals pays for every row, whatever has it dealt.
 	dealRate float64
 	deals    flow.Bucket
+	// yield divides that rate. It doubles in each beat in which the peer does not keep up, since a long window can be any number of times its mail.
+	yield float64
 	// withheld says that Levels have vouched for less than the peer's statement.
 	withheld bool
 }
@@ -61,7 +65,9 @@ func (p *Plane) setDealRate() {
 	if p.now.Pressed {
 		rate /= max(1, p.now.Tempo)
 	}
-	p.deals.Resize(p.now.Mono, rate, p.dealRate)
+	troubled := p.now.Pressed && !p.now.Coping
+	p.yield = lo.Clamp(p.yield*lo.Ternary(troubled, 2, 0.8), 1, p.dealRate/leastDealRate)
+	p.deals.Resize(p.now.Mono, rate/p.yield, p.dealRate/p.yield)
 }
 
 // deal takes what has been recalled first, and then the newest rows.

@@ -98,6 +98,8 @@ type Plane struct {
 	// repairing says that damage has been found, and is still on the shelves.
 	repairing bool
 	caughtUp  bool
+	// dealtUnder is the last version that ended with its window dealt, in this run. Rows may still be with the keepers of any from then on.
+	dealtUnder uint64
 	term
 	holder
 }
@@ -165,6 +167,11 @@ func (p *Plane) Adopt(now role.Moment, seat role.Seat) {
 	p.now = now
 	open := slices.DeleteFunc(p.inquiries, p.endEarly)
 	p.abandonRelease()
+	if next := seat.Rules.Roster.Version; !p.dealsWindow() {
+		p.dealtUnder = next - 1
+	} else {
+		p.dealtUnder = max(p.dealtUnder, rules.Before(next, maxEras))
+	}
 	p.term = term{
 		seat: seat, adoptedAt: now.Mono, committee: nowhere, vouched: Never, earlier: map[uint64]*rules.Version{},
 		wanting: map[Name]wanting{}, levels: map[roster.ID]level{}, floods: newFloods(),

@@ -37,19 +37,19 @@ func (p *Plane) recallItem(r evidence.Report, epoch uint64, ofItem int) {
 	if ofItem > p.seat.Sizes().Need || last < max(1, v.FirstCounted(epoch)) || r.Date().Before(v.Genesis.StartOf(v.Roster.FromEpoch).Add(-SealLife)) {
 		return
 	}
-	for next, former := v, p.rulesOf(p.version()-1); former != nil; next, former = former, p.rulesOf(former.Roster.Version-1) {
-		if keepers := p.keepersOnPath(former, r.Item); len(keepers) > 0 {
+	for version := min(p.dealtUnder, p.version()-1); version < p.version(); version++ {
+		if keepers := p.keepersOnPath(p.rulesOf(version), r.Item); len(keepers) > 0 {
 			id := keepers[ofItem%len(keepers)]
 			p.recalls[id] = append(p.recalls[id], r.Item)
-		}
-		if former.Roster.FromEpoch+dealEpochs < next.Roster.FromEpoch { // It lasted for long enough to be dealt all earlier rows.
-			return
 		}
 	}
 }
 
 // keepersOnPath returns those of an item's keepers under an earlier version who are now on this peer's path. What they deal comes that way.
 func (p *Plane) keepersOnPath(former *rules.Version, item evidence.Item) (ids []roster.ID) {
+	if former == nil {
+		return nil
+	}
 	assigned := former.Assign(item)
 	for choice := range min(rules.Keepers, assigned.Choices()) {
 		committee := assigned.Committee(choice)
@@ -104,7 +104,7 @@ func (p *Plane) dealRecalled() {
 		if c.table.epoch < p.oldest {
 			return true
 		}
-		if !p.open(c.table) || !p.mayDeal(0) && !(c.urgent && p.mayDeal(p.dealRate/2)) {
+		if !p.open(c.table) || !p.mayDeal(0) && !(c.urgent && p.mayDeal(p.dealRate/max(1, p.yield)/2)) {
 			return false
 		}
 		r := c.table.find(c.name)
