@@ -284,3 +284,24 @@ func TestALargeRelaysRecountWaitsBehindNoLongOne(t *testing.T) {
 		}
 	}
 }
+
+// A version's prover begins with a sweep, which finds all the fakes that have waited for their turns.
+func TestANewProverKnowsTheFloodOfTheLast(t *testing.T) {
+	const liars, perSecond, seconds = 100, 40, 30
+	c, number := newCourt(t, rulestest.New(300), 5), 0
+	for range seconds {
+		for range perSecond {
+			for number++; c.Assign(rulestest.Item(number)).Home != c.Layout.PlaceOf(0).Committee; {
+				number++
+			}
+			c.keep(c.Reports(rulestest.Item(number), liars, 5)...)
+		}
+		c.run(time.Second)
+	}
+	before, last := c.listed, c.prover
+	c.restart()
+	c.prover.Succeed(c.now, last)
+	if c.run(seconds / 10 * time.Second); c.listed-before > before/5 {
+		t.Errorf("it proved %d fakes in 3 s, where the last proved %d in 30", c.listed-before, before)
+	}
+}
