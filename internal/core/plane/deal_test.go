@@ -1,6 +1,7 @@
 package plane_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // handingOver returns twelve committees of four, all of them neighbours, just after a version has begun. They have many seconds of rows to deal.
@@ -58,5 +60,30 @@ func TestTalliesAreWholeAndCurrentThroughAHandOver(t *testing.T) {
 	for i, end := 0, w.elapsed+30*time.Second; w.elapsed < end; i++ {
 		w.run(time.Second)
 		w.wantWhole(roster.ID(i), reports[i])
+	}
+}
+
+// One committee inherits, while the others hear only their streams. After some losses they cannot do without its word on the last version.
+func TestACommitteeThatHasInheritedWaitsForSlowerOnes(t *testing.T) {
+	t.Parallel()
+	const peers = 36
+	w := newWorld(t, peers, 1, func(s *roster.Sizes) {
+		shape(12, 1)(s)
+		s.Links = peers
+	})
+	mail := lo.Times(peers, func(i int) evidence.Report { return w.deliver(w.item(), roster.ID(i)) })
+	w.run(20 * time.Second)
+	w.reseed()
+	w.tamper = func(from, to roster.ID, m wire.Message) []wire.Message {
+		here, there := w.Layout.PlaceOf(from), w.Layout.PlaceOf(to)
+		visits := m.Kind == wire.Hello && here.Committee != there.Committee && here.Seat != there.Seat
+		return lo.Ternary(visits && here.Committee != 0, nil, []wire.Message{m})
+	}
+	w.wipe(slices.Concat(w.Layout.Members(1)[:4], w.Layout.Members(2)[:4])...)
+	w.run(15 * w.Genesis.Epoch)
+	w.tamper = nil
+	w.run(30 * time.Second)
+	for _, r := range mail[:9] {
+		w.wantWhole(1, r)
 	}
 }

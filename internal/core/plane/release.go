@@ -14,11 +14,11 @@ func isForeign(r *row) bool { return r.marks.has(earlier|Dealt) && !r.marks.has(
 // mayRelease says whether the network has no more need of the peer's word on earlier versions, or the disk has more need of the room.
 func (p *Plane) mayRelease() bool {
 	floor := p.floor()
-	heirs := lo.CountBy(p.streams, func(l *link) bool {
-		level, heard := p.levels[l.id]
-		return heard && level.Under(p.seat.Rules.Roster).Past <= floor
-	})
-	return p.era().Past <= floor && 2*heirs > len(p.streams) || p.takes(tight)
+	heard := lo.Filter(p.streams, func(l *link, _ int) bool { return lo.HasKey(p.levels, l.id) })
+	heirs := lo.CountBy(heard, func(l *link) bool { return p.levels[l.id].Under(p.seat.Rules.Roster).Past <= floor })
+	// A committee that is slower than the rest could never inherit afterwards. But liars may claim to be one.
+	waited := heirs == len(heard) || p.now.Mono > p.adoptedAt+longestRelease*p.seat.EpochLength()
+	return p.era().Past <= floor && 2*heirs > len(p.streams) && waited || p.takes(tight)
 }
 
 // handedOver says whether over half of the peer's streams have been served all of a shelf.
