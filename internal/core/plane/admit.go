@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // takeRow says whether a row has been dealt with. A link that is suspected must be asked for each report, so that it has to verify that.
@@ -81,6 +82,9 @@ func (p *Plane) takeNew(l *link, lane Lane, t *table, r Row) bool {
 		return true
 	}
 	marks |= p.lateness(t)
+	if at.of(p.committee) == ToTwin && !marks.has(Shared) && (lane == KeptLane || p.twinShares(t, r.Report, at)) {
+		marks |= Shared
+	}
 	fills := p.fillsGap(l, lane, t.epoch, marks)
 	slowed := lane == SlowLane && (!l.mate || r.Marks.has(Own)) // Whoever could have dropped it may as well slow it.
 	if (left <= 0 || slowed) && !fills {
@@ -96,6 +100,20 @@ func (p *Plane) takeNew(l *link, lane Lane, t *table, r Row) bool {
 		p.pay(l, lane, p.price(l, lane, marks))
 	}
 	return p.add(t, r.Name, r.Report, marks)
+}
+
+// twinShares is for a report on its first way. Most items have only one, which lists nothing, and which its carriers keep too.
+// Whoever has that one then also gets all the later ones. A report that the home has carried, or that a version must inherit, has no such slack.
+func (p *Plane) twinShares(t *table, r evidence.Report, at places) bool {
+	v := p.seat.Rules
+	if v.Roster.Version > 1 && t.epoch < v.Roster.FromEpoch+pastMargin {
+		return true
+	}
+	if place, seated := v.Layout.Place(r.Holder); !seated || at.of(place.Committee) == ToHome {
+		return true
+	}
+	p.found = p.Shelves.Find(r.Item, p.found[:0])
+	return len(p.found) > 0
 }
 
 // shun stops following a liar. That is not for good, since an honest machine can flip a bit.

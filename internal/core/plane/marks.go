@@ -65,9 +65,9 @@ func (p *Plane) settle(m Marks, at places) Marks {
 	m &= logged &^ (toAny &^ at.all())
 	here := at.of(p.committee)
 	switch {
-	case here.has(ToKeepers) && m.has(toAny|Shared):
+	case here == ToHome && m.has(toAny|Shared):
 		m |= here | Shared | keeper
-	case here != 0 && m.has(here|Shared):
+	case here == ToTwin && m.has(toAny), here != 0 && m.has(here|Shared):
 		m |= here | keeper
 	default:
 		m &^= Shared
@@ -85,6 +85,9 @@ func (p *Plane) recall(m Marks, version uint64, at places) Marks {
 	}
 	if m.has(toAny | Shared) {
 		m = m&(Own|Slow) | ToKeepers
+		if at.of(p.committee) == ToTwin {
+			m |= Shared
+		}
 	}
 	return p.settle(m, at) | earlier
 }

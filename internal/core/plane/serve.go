@@ -286,11 +286,12 @@ func (p *Plane) nextPage(l *link, lane Lane, at *progress) PackedPage {
 		}
 		r := t.row(i)
 		p.work -= 4 * skipWork
-		marks, first := p.owes(l, r)
+		fresh := i >= at.bodiesFrom && p.recent(t.epoch)
+		marks, first := p.owes(l, r, fresh)
 		if marks == 0 || lane != SlowLane && first != (lane == FirstLane) {
 			continue
 		}
-		if first && i >= at.bodiesFrom && p.recent(t.epoch) {
+		if first && fresh {
 			p.work -= rowWork
 			if report, intact := p.Shelves.ReadPacked(t.epoch, r.at); intact {
 				page.rows.addBody(marks, report)
@@ -306,7 +307,8 @@ func (p *Plane) nextPage(l *link, lane Lane, at *progress) PackedPage {
 }
 
 // owes is rule 1. It returns the marks with which a row goes down a link, and whether it is then on its first way.
-func (p *Plane) owes(l *link, r *row) (marks Marks, first bool) {
+// A fresh row has come during the session.
+func (p *Plane) owes(l *link, r *row, fresh bool) (marks Marks, first bool) {
 	old := r.marks.has(Dealt | Late)
 	switch {
 	case l.mate:
@@ -326,8 +328,8 @@ func (p *Plane) owes(l *link, r *row) (marks Marks, first bool) {
 		if r.marks.has(keeper) {
 			marks = ahead & (r.places.of(p.committee) - 1) // Those are the earlier choices.
 		}
-		if r.marks.has(toAny) {
-			marks |= r.places.of(l.committee) & ToKeepers // It may have lost its disks, with all who carried the row to it.
+		if next := r.places.of(l.committee); r.marks.has(toAny) && (next == ToHome || next == ToTwin && !fresh) {
+			marks |= next // It may have lost its disks, with all who carried the row to it.
 		}
 		return marks, false
 	case r.marks.has(earlier):
