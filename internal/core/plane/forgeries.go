@@ -35,7 +35,7 @@ func (p *Plane) suspicionOf(id roster.ID) *suspicion {
 }
 
 // odds returns of how many of a link's new reports one is verified. A forger must first bring true ones.
-func (s *suspicion) odds() int { return min(params.SpotOdds, 1+s.trust/4) }
+func (s *suspicion) odds() int { return min(longestSpotOdds, 1+s.trust/4) }
 
 // credit returns a lane's. That of a link which has been shunned comes back slowly, since it has much to bring, and most of that is false.
 func (s *suspicion) credit(now time.Duration) int {

@@ -94,6 +94,8 @@ const (
 	// firstSuspicion is for how many reports a link is verified after a forgery. It doubles up to mostSuspicion.
 	firstSuspicion = 256
 	mostSuspicion  = 1 << 16
+	// longestSpotOdds are those of a link that has brought a thousand reports, and no forgery.
+	longestSpotOdds = 4 * params.SpotOdds
 	// probation is how long a link that has been shunned takes to have its full credit again.
 	probation = 5 * params.Ban
 	// maxVerdicts is how many reports are remembered as verified, at least.
