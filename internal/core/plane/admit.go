@@ -10,7 +10,7 @@ import (
 )
 
 // takeRow says whether a row has been dealt with. A link that is suspected must be asked for each report, so that it has to verify that.
-func (p *Plane) takeRow(l *link, lane Lane, t *table, r Row) bool {
+func (p *Plane) takeRow(l *link, lane Lane, t *table, r *Row) bool {
 	p.work -= params.NameWork
 	if known := t.find(r.Name); known != nil {
 		if r.HasBody() && p.allowed(t, r.Report.Holder, known.places, r.Marks) < 0 { // It has used the line, though another link was first.
@@ -21,7 +21,7 @@ func (p *Plane) takeRow(l *link, lane Lane, t *table, r Row) bool {
 	if !r.HasBody() || l.suspicion.left > 0 {
 		return l.follower.withdrawn[r.Name]
 	}
-	return p.takeNew(l, lane, t, r)
+	return p.takeNew(l, lane, t, *r)
 }
 
 // believe returns those of a row's marks that its link could honestly have given, as they are at this end.
@@ -99,7 +99,7 @@ func (p *Plane) takeNew(l *link, lane Lane, t *table, r Row) bool {
 	case slowed:
 		p.pay(l, lane, p.price(l, lane, marks))
 	}
-	return p.add(t, r.Name, r.Report, marks)
+	return p.add(t, r.Name, r.Report, at, marks)
 }
 
 // twinShares is for a report on its first way. Most items have only one, which lists nothing, and which its carriers keep too.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
@@ -187,18 +189,18 @@ func (p *Plane) lookAt(l *link, lane Lane, pg *page) bool {
 	if !p.open(t) {
 		return false
 	}
-	rows, names := p.reading[:0], p.names[:0]
-	for r := range pg.rows.all {
+	p.reading, p.names = pg.rows.appendTo(p.reading[:0]), p.names[:0]
+	for i := range p.reading {
+		r := &p.reading[i]
 		if r.HasBody() {
 			r.Name = NameOf(r.Report)
 		}
-		rows, names = append(rows, r), append(names, r.Name)
+		p.names = append(p.names, r.Name)
 	}
-	p.reading, p.names = rows, names
-	t.warm(names)
+	t.warm(p.names)
 	missing := p.missing[:0]
-	for _, r := range rows {
-		if !p.takeRow(l, lane, t, r) {
+	for i := range p.reading {
+		if r := &p.reading[i]; !p.takeRow(l, lane, t, r) {
 			missing = append(missing, Row{Marks: r.Marks, Name: r.Name})
 		}
 	}
@@ -206,8 +208,9 @@ func (p *Plane) lookAt(l *link, lane Lane, pg *page) bool {
 	if p.now.Mono >= p.firstWant(lane, pg) {
 		p.want(l, lane, t, missing)
 	}
-	if !pg.read || len(missing) < pg.rows.n {
-		pg.rows = packRows(missing)
+	pg.rows = packedRows{bytes: lo.Ternary(len(missing) > 0, pg.rows.bytes[:0], nil)} // Names take no more room than the rows did.
+	for _, r := range missing {
+		pg.rows.addName(r.Marks, r.Name)
 	}
 	pg.read, p.missing = true, missing
 	return true

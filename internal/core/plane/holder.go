@@ -57,7 +57,7 @@ func (p *Plane) Observe(now role.Moment, r evidence.Report, marks Marks) bool {
 			p.floods.drawn[r.Holder] = now.Mono // Its mates count it, and it must not take for a flood what they do not.
 		}
 	}
-	if !p.add(t, name, r, marks) {
+	if !p.add(t, name, r, at, marks) {
 		return false
 	}
 	if send {

@@ -9,7 +9,7 @@ import (
 )
 
 // add logs a report with some marks. It returns false if the disk takes no more.
-func (p *Plane) add(t *table, name Name, r evidence.Report, marks Marks) bool {
+func (p *Plane) add(t *table, name Name, r evidence.Report, places places, marks Marks) bool {
 	e := shelf.Entry{Report: r, Version: p.version(), Marks: uint16(marks & logged), Kept: marks.has(indexed)}
 	p.noteGrowth(t, marks)
 	at, ofItem, ok := p.Shelves.Append(t.epoch, e)
@@ -24,7 +24,7 @@ func (p *Plane) add(t *table, name Name, r evidence.Report, marks Marks) bool {
 		p.recallItem(r, t.epoch, ofItem)
 	}
 	if p.open(t) {
-		p.readEntry(t, at, name, e)
+		p.readEntry(t, row{name: name, places: places, at: at}, &e)
 		p.sum(t)
 	}
 	if marks.has(keeper) && !marks.has(Shared|Slow) && ofItem > 1 {
@@ -49,7 +49,7 @@ func (p *Plane) mark(t *table, r *row, marks Marks) bool {
 	marks = p.settle(r.marks.join(marks)|p.lateness(t), r.places)
 	if marks.has(indexed) && !r.marks.has(indexed) {
 		report, intact := p.report(t, r)
-		return !intact || p.add(t, r.name, report, marks)
+		return !intact || p.add(t, r.name, report, r.places, marks)
 	}
 	note := append(appendNumbers([]byte{marksNote}, p.version(), uint64(marks&logged)), r.name[:]...)
 	p.noteGrowth(t, marks)

@@ -74,7 +74,8 @@ func (p *Plane) load(t *table, goOn func() bool) bool {
 		if record.Note != nil {
 			p.readNote(t, record.At, record.Note)
 		} else {
-			p.readEntry(t, record.At, NameOf(record.Entry.Report), record.Entry)
+			e := &record.Entry
+			p.readEntry(t, row{name: NameOf(e.Report), places: placesUnder(p.seat.Rules, e.Item), at: record.At}, e)
 		}
 		t.read = record.Next
 		if p.work -= rowWork; !goOn() {
@@ -106,9 +107,8 @@ func (p *Plane) finishLoading(t *table) {
 	p.sum(t)
 }
 
-// readEntry adds the row of an entry.
-func (p *Plane) readEntry(t *table, at shelf.Offset, name Name, e shelf.Entry) {
-	r := row{name: name, places: placesUnder(p.seat.Rules, e.Item), at: at}
+// readEntry gives an entry's row its marks, and adds it.
+func (p *Plane) readEntry(t *table, r row, e *shelf.Entry) {
 	r.marks = p.recall(Marks(e.Marks), e.Version, r.places)
 	if r.marks.has(earlier) && !p.mayBeTrue(e.Report) {
 		r.marks &= Own | earlier
@@ -117,7 +117,7 @@ func (p *Plane) readEntry(t *table, at shelf.Offset, name Name, e shelf.Entry) {
 	if e.Kept {
 		r.marks |= indexed
 	}
-	before := t.find(name)
+	before := t.find(r.name)
 	if before == nil {
 		p.use(t, e.Holder, r)
 	}

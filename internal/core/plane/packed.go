@@ -3,6 +3,7 @@ package plane
 // This file has rows as links carry them. Nearly all of a peer's traffic is those, so it keeps them in that form, and reads one at a time.
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -29,13 +30,13 @@ type packedRows struct {
 const withBody = 1
 
 func (p *packedRows) addName(marks Marks, name Name) {
-	p.bytes = append(appendNumbers(p.bytes, uint64(marks)<<1), name[:]...)
+	p.bytes = append(binary.AppendUvarint(p.bytes, uint64(marks)<<1), name[:]...)
 	p.n++
 }
 
 // addBody takes a report in its wire form.
 func (p *packedRows) addBody(marks Marks, report []byte) {
-	p.bytes = append(appendNumbers(p.bytes, uint64(marks)<<1|withBody), report...)
+	p.bytes = append(binary.AppendUvarint(p.bytes, uint64(marks)<<1|withBody), report...)
 	p.n++
 }
 
@@ -56,41 +57,56 @@ func packRows(rows []Row) packedRows {
 	return p
 }
 
+// namedBytes is what a row takes that is only named, if its marks fit in a byte. Nearly all rows are such.
+const namedBytes = 1 + len(Name{})
+
+func startsWithName(b []byte) bool { return len(b) >= namedBytes && b[0]&(0x80|withBody) == 0 }
+
 // readPacked reads up to a full page. The result points into the input.
 func readPacked(in *wire.Reader) packedRows {
 	p := packedRows{bytes: in.Rest()}
-	rows := wire.NewReader(p.bytes)
-	for ; rows.More() && p.n < PageRows; p.n++ {
-		if rows.Int()&withBody != 0 {
-			evidence.SkipReport(rows)
-		} else {
-			rows.Bytes(len(Name{}))
+	for rest := p.bytes; len(rest) > 0; p.n++ {
+		if p.n < PageRows && startsWithName(rest) {
+			rest = rest[namedBytes:]
+			continue
 		}
-	}
-	if rows.End() != nil {
-		in.Fail()
-		return packedRows{}
+		row := wire.NewReader(rest)
+		if row.Int()&withBody != 0 {
+			evidence.SkipReport(row)
+		} else {
+			row.Bytes(len(Name{}))
+		}
+		if rest = row.Rest(); row.Err() != nil || p.n == PageRows {
+			in.Fail()
+			return packedRows{}
+		}
 	}
 	return p
 }
 
-// all works out no name of a report that is sent whole.
-func (p packedRows) all(yield func(Row) bool) {
-	for in := wire.NewReader(p.bytes); in.More(); {
+// appendTo works out no name of a report that is sent whole.
+func (p packedRows) appendTo(rows []Row) []Row {
+	all := slices.Grow(rows, p.n)[:len(rows)+p.n]
+	for i, rest := len(rows), p.bytes; i < len(all); i++ {
+		r := &all[i]
+		if startsWithName(rest) {
+			r.Marks, r.Name, r.Report, rest = Marks(rest[0]>>1), Name(rest[1:]), evidence.Report{}, rest[namedBytes:]
+			continue
+		}
+		in := wire.NewReader(rest)
 		first := in.Int()
-		row := Row{Marks: Marks(first>>1) & onWire}
+		*r = Row{Marks: Marks(first>>1) & onWire}
 		if first&withBody != 0 {
-			row.Report = evidence.ReadReport(in)
+			r.Report = evidence.ReadReport(in)
 		} else {
-			in.Fill(row.Name[:])
+			in.Fill(r.Name[:])
 		}
-		if !yield(row) {
-			return
-		}
+		rest = in.Rest()
 	}
+	return all
 }
 
-func (p packedRows) unpack() []Row { return slices.AppendSeq(slices.Grow([]Row(nil), p.n), p.all) }
+func (p packedRows) unpack() []Row { return p.appendTo(nil) }
 
 // PackedPage is a PageBody whose rows are not in Rows.
 type PackedPage struct {

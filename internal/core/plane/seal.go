@@ -30,11 +30,12 @@ type sealer struct {
 // asked is a report that waits for a seal, with the way that its Ask came.
 type asked struct {
 	evidence.Report
-	name Name
-	came wire.Message
-	from roster.ID
-	at   time.Duration
-	slow bool
+	name   Name
+	places places
+	came   wire.Message
+	from   roster.ID
+	at     time.Duration
+	slow   bool
 }
 
 type ownSeal struct {
@@ -67,9 +68,10 @@ func (p *Plane) takeAsk(from roster.ID, m wire.Message) (work params.Work, hones
 	}
 	for _, r := range ask.Reports {
 		// Only its holder may ask, or a liar could have the receipt sent down its own path.
-		ours := placesUnder(v, r.Item).of(p.committee) != 0 && v.RelayOf(r.Holder) == m.Origin
+		at := placesUnder(v, r.Item)
+		ours := at.of(p.committee) != 0 && v.RelayOf(r.Holder) == m.Origin
 		if ours && v.EpochOf(r) == m.Epoch && p.mayBeTrue(r) && len(p.asked) < maxAsked {
-			p.asked = append(p.asked, asked{Report: r, name: NameOf(r), came: m, from: from, at: p.now.Mono})
+			p.asked = append(p.asked, asked{Report: r, name: NameOf(r), places: at, came: m, from: from, at: p.now.Mono})
 			p.sealer.urgent = p.sealer.urgent || ask.Urgent
 		}
 	}
@@ -124,8 +126,7 @@ func (p *Plane) rationAsked() (taken []asked) {
 		if known := t.find(a.name); known != nil {
 			a.slow = known.marks.has(Slow)
 		} else {
-			at := placesUnder(p.seat.Rules, a.Item)
-			a.slow = p.allowed(t, a.Holder, at, at.of(p.committee)) <= 0
+			a.slow = p.allowed(t, a.Holder, a.places, a.places.of(p.committee)) <= 0
 		}
 		if a.slow {
 			slow = append(slow, a)
@@ -159,7 +160,7 @@ func (p *Plane) share(t *table, a asked) bool {
 	if known := t.find(a.name); known != nil {
 		return p.mark(t, known, Shared)
 	}
-	return p.add(t, a.name, a.Report, p.settle(Shared|p.lateness(t), placesUnder(p.seat.Rules, a.Item)))
+	return p.add(t, a.name, a.Report, a.places, p.settle(Shared|p.lateness(t), a.places))
 }
 
 func (p *Plane) openSeal(all []asked, urgent bool) {
@@ -195,12 +196,18 @@ func (p *Plane) awaitDisk(urgent bool) store.Mark {
 }
 
 // Batches returns those whose roots a committee's seal has. It returns nil unless the reports are ascending by holder.
-func Batches(v *rules.Version, committee int, reports []evidence.Report) (batches []*rules.Batch) {
-	for some := range slices.Chunk(reports, rules.MaxBatchReports/2) {
-		var pledged []evidence.Report
-		for _, r := range some {
+func Batches(v *rules.Version, committee int, reports []evidence.Report) []*rules.Batch {
+	return batchesOf(reports, func(i int) bool { return placesUnder(v, reports[i].Item).of(committee) == ToTwin })
+}
+
+func batchesOf(reports []evidence.Report, atTwin func(index int) bool) (batches []*rules.Batch) {
+	const most = rules.MaxBatchReports / 2
+	for from := 0; from < len(reports); from += most {
+		some := reports[from:min(from+most, len(reports))]
+		pledged := make([]evidence.Report, 0, len(some))
+		for i, r := range some {
 			pledged = append(pledged, r)
-			if placesUnder(v, r.Item).of(committee) == ToTwin {
+			if atTwin(from + i) {
 				pledged = append(pledged, r)
 			}
 		}

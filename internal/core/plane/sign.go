@@ -106,7 +106,7 @@ func (p *Plane) findRoot(t *table, s *awaitedSeal) bool {
 			return false
 		}
 	}
-	batches := Batches(p.seat.Rules, p.committee, reports)
+	batches := batchesOf(reports, func(i int) bool { return t.find(s.Names.Names[i]).places.of(p.committee) == ToTwin })
 	if batches == nil {
 		return false
 	}

@@ -179,23 +179,36 @@ func (p *Plane) serveWants(l *link) {
 		if want.Names.Names = want.Names.Names[len(names):]; len(want.Names.Names) == 0 {
 			s.wants.Pop()
 		}
+		rows := packedRows{bytes: p.packing[:0]}
 		if found {
-			p.tables[i].warm(names)
+			rows = p.answerWant(rows, p.tables[i], Names{want.Flag, names})
 		}
-		rows := make([]Row, len(names))
-		for k, name := range names {
-			rows[k].Name = name
-			if found {
-				rows[k].Report = p.named(p.tables[i], name)
-			}
+		for _, name := range names[rows.n:] {
+			rows.addName(0, name)
 		}
-		if want.Flag && found {
-			p.withdrawForgeries(p.tables[i], rows)
-		}
-		body := BodiesBody{want.Flag, rows}.Pack()
-		s.room -= len(body)
+		body := slices.Concat(appendFlag(nil, want.Flag), rows.bytes)
+		s.room, p.packing = s.room-len(body), rows.bytes
 		p.send(l, wire.Bodies, want.epoch, body, false)
 	}
+}
+
+// answerWant adds a row for each name: its report, or only the name if that is false or lost.
+func (p *Plane) answerWant(rows packedRows, t *table, want Names) packedRows {
+	t.warm(want.Names)
+	if want.Flag {
+		p.withdrawForgeries(t, lo.Map(want.Names, func(name Name, _ int) Row { return Row{Name: name, Report: p.named(t, name)} }))
+	}
+	for _, name := range want.Names {
+		if r := t.find(name); r != nil && r.marks.has(toAny) {
+			p.work -= rowWork
+			if report, intact := p.Shelves.ReadPacked(t.epoch, r.at); intact {
+				rows.addBody(0, report)
+				continue
+			}
+		}
+		rows.addName(0, name)
+	}
+	return rows
 }
 
 // named returns a report of an open table, or the zero value.

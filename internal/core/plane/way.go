@@ -33,8 +33,10 @@ func (p *Plane) wayOf(r row) (w way) {
 		w = wayByLane << SlowLane
 	case r.marks.has(earlier | Dealt | Late):
 		w = wayByLane << KeptLane
-	case r.marks.has(keeper):
+	case r.marks.has(keeper) && r.marks.has(Own|toAny&^r.places.of(p.committee)):
 		w = wayByLane<<FirstLane | wayByLane<<KeptLane
+	case r.marks.has(keeper):
+		w = wayByLane << KeptLane
 	default:
 		w = wayByLane << FirstLane
 	}
