@@ -495,6 +495,8 @@ A model that had made none of them read each against its original.
 | the certificates of `TestMailThatCameEarly…` | The new check wants 99% of them in time, and no longer all. Every listing must still be shown in time |
 | `rules.TestOnlyAHandoverHead…`, again | It follows a rule that changed: half may sign in the epoch before a write-off. One epoch sooner is still refused |
 | the slice's four tests | The same sizes, seeds and limits. Stand-in twins now prove, as real ones do. An audited item is drawn again if liars are on every path by which a keeper could gather its reports, and the tests print how many were. With the committees of 9 in `TestASliceListsDrawnClaims` that is one item in twelve, so any change to the core could fail it. Their loaded peers have since been given campaigns to prove as well |
+| `shelf.TestAppendCountsAnItemsKeptEntries` | As strict. `Append` no longer counts for an entry that is only carried, so `Find` shows that those are not indexed, and a kept entry shows the count after a drop |
+| the slice's four tests | The same sizes, seeds and limits. Stand-in twins now prove, as real ones do. An audited item is drawn again if liars are on every path by which a keeper could gather its reports, and the tests print how many were. With the committees of 9 in `TestASliceListsDrawnClaims` that is one item in twelve, so any change to the core could fail it |
 | `node.TestThePyzorPortOpensAndRefuses…`, `inlet.TestASightingThatWaitedInTheSocket…`, `inlettest` | As strict. A handler now comes with a second function, a door has further fields, and the stand-in has `Check`. What the protocols' tests no longer reach of a check is in `inlet.TestACheckWithinTheRateWaitsForTheLog` |
 
 That reader changed three things in `contrib/promise-check`. Its rule `majority` takes a tally under any version that has been in force since the tally's epoch, and still verifies the signers against that one.

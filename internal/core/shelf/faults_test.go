@@ -293,15 +293,16 @@ func TestWhatIsRefused(t *testing.T) {
 func TestAppendCountsAnItemsKeptEntries(t *testing.T) {
 	s := open(&rulestest.Log{})
 	for i := range shelf.MaxCount + 10 {
-		_, carried, _ := s.Append(uint64(i%2), entry(1, i, false))
+		s.Append(uint64(i%2), entry(1, i, false))
+		carried := len(s.Find(item(1), nil))
 		_, kept, _ := s.Append(uint64(i%2), entry(1, i<<20, true))
-		if carried != min(i, shelf.MaxCount) || kept != min(i+1, shelf.MaxCount) {
+		if carried != i || kept != min(i+1, shelf.MaxCount) {
 			t.Fatalf("after %d it counts %d, and then %d", i, carried, kept)
 		}
 	}
 	s.Drop(1)
-	_, left, _ := s.Append(1, entry(1, 0, false))
-	if found := s.Find(item(1), nil); left != 517 || len(found) != left || found[left-1].Holder != 1033<<20 {
+	found := s.Find(item(1), nil)
+	if _, left, _ := s.Append(1, entry(1, 0, true)); left != 518 || len(found) != 517 || found[516].Holder != 1033<<20 {
 		t.Errorf("after a drop it counts %d, and finds %d", left, len(found))
 	}
 }

@@ -16,8 +16,8 @@ const (
 	kindAt      = lengthAt + 2
 	headerBytes = kindAt + 1
 
-	// entryBytes is enough for any entry's record.
-	entryBytes = headerBytes + 2 + binary.MaxVarintLen64 + evidence.MaxReportBytes
+	// usualBytes is enough for the body of an entry that has no draw. A longer one takes a second read.
+	usualBytes = 128
 )
 
 type kind byte

@@ -131,7 +131,7 @@ func (s *Store) End(epoch uint64) Offset {
 	return 0
 }
 
-// Append adds an entry, and moves the Disk's mark. ofItem is how many places Find would now give, up to MaxCount.
+// Append adds an entry, and moves the Disk's mark. If it is kept, ofItem is how many places Find would now give, up to MaxCount.
 // It fails if the disk has failed or fallen far behind, the index is full, the epoch has been dropped, or the report is malformed.
 func (s *Store) Append(epoch uint64, e Entry) (at Offset, ofItem int, ok bool) {
 	record, ok := appendEntry(s.writing[:0], e)
@@ -142,12 +142,13 @@ func (s *Store) Append(epoch uint64, e Entry) (at Offset, ofItem int, ok bool) {
 	if !ok {
 		return 0, 0, false
 	}
-	key := s.key(e.Item)
 	if e.Kept {
+		key := s.key(e.Item)
 		s.keep(sh, savedRow{key, at, e.Holder})
+		ofItem = s.index.count(key)
 	}
 	s.saveIndexIfDue()
-	return at, s.index.count(key), true
+	return at, ofItem, true
 }
 
 // AppendNote adds up to MaxNoteBytes that the store does not look into, and moves the Disk's mark.
@@ -202,7 +203,7 @@ func (s *Store) readRaw(epoch uint64, at Offset) (rawRecord, bool) {
 	if sh == nil || at < 0 || at >= sh.end {
 		return rawRecord{}, false
 	}
-	s.reading = cursor{store: s, file: &sh.file, buffer: s.reading.buffer[:0], ahead: entryBytes}
+	s.reading = cursor{store: s, file: &sh.file, buffer: s.reading.buffer[:0], ahead: usualBytes}
 	raw, ok := s.reading.recordAt(at)
 	if !ok {
 		s.spoil(&sh.file)

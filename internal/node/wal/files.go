@@ -15,8 +15,8 @@ import (
 const (
 	// openFiles is how many are kept open for reading.
 	openFiles = 16
-	// recentBytes of a file that is being written to stay in memory.
-	recentBytes = 256 << 10
+	// recentBytes of a file that is being written to stay in memory: the seconds in which seals and wants name a report.
+	recentBytes = 512 << 10
 )
 
 var (
