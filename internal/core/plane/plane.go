@@ -135,6 +135,7 @@ type term struct {
 	dealer
 	recaller
 	sealer
+	arrivals       []arrival
 	held, unsigned flow.FIFO[held]
 	uncalled       bool
 	inquiries      []*inquiry
@@ -264,6 +265,7 @@ func (p *Plane) Tick(now role.Moment) Output {
 	}
 	p.dateLosses()
 	p.loadTables()
+	p.verifyReceipts()
 	if p.seated() {
 		p.tickSeated()
 	}

@@ -5,9 +5,13 @@ package plane
 import (
 	"slices"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/core/shelf"
 	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -28,32 +32,62 @@ func (p *Plane) readReceipt(epoch uint64, at shelf.Offset) (version uint64, _ *r
 	return version, &receipt
 }
 
-// takeReceipt returns false for a false one.
-func (p *Plane) takeReceipt(m wire.Message) (work params.Work, honest bool) {
-	receipt, err := rules.ReadReceipt(m.Epoch, m.Body)
-	i, found := p.search(m.Epoch)
-	if err != nil || !found || !p.open(p.tables[i]) {
-		return 0, err == nil
+// An arrival is a receipt that has yet to be verified.
+type arrival struct {
+	rules.Receipt
+	came wire.Message
+	from roster.ID
+}
+
+// takeReceipt leaves the signatures for the tick. The peers on a path send in one slot, and many are verified together for less.
+func (p *Plane) takeReceipt(from roster.ID, m wire.Message) (work params.Work, honest bool) {
+	receipt, err := rules.ReadReceipt(m.Epoch, slices.Clone(m.Body))
+	if err != nil {
+		return 0, false
 	}
-	t := p.tables[i]
-	names, honest := p.newlySaved(t, receipt)
-	if !honest || len(names) == 0 {
+	_, names, honest := p.newlySaved(receipt)
+	if len(names) == 0 {
 		return 0, honest
 	}
-	work = params.Work(min(len(receipt.Signatures), p.seat.Rules.Layout.Paths())) * params.SignatureWork
-	if _, err := p.seat.Rules.VerifyReceipt(receipt); err != nil {
-		return work, false
+	m.Body = nil
+	p.arrivals = append(p.arrivals, arrival{receipt, m, from})
+	return params.Work(min(len(receipt.Signatures), p.seat.Rules.Layout.Paths())) * params.SignatureWork, true
+}
+
+// verifyReceipts logs those that have come, and are true. A liar at any seat of a via's committee can send one on a detour, so those blame nobody.
+func (p *Plane) verifyReceipts() {
+	v := p.seat.Rules
+	_, err := v.VerifyReceipts(lo.Map(p.arrivals, func(a arrival, _ int) rules.Receipt { return a.Receipt })...)
+	for _, a := range p.arrivals {
+		t, names, _ := p.newlySaved(a.Receipt)
+		switch {
+		case len(names) == 0:
+		case err == nil || len(p.arrivals) > 1 && p.isTrue(a.Receipt):
+			if !a.came.Detoured {
+				p.goodPaths[a.Committee] = a.came.Path
+			}
+			delete(p.failures, a.Committee)
+			p.logReceipt(t, a.Receipt, names)
+		case !a.came.Detoured:
+			p.out.Liars = append(p.out.Liars, role.Offence{Kind: wire.Receipt, Link: a.from, Carried: true, Origin: a.came.Origin})
+		}
 	}
-	if !m.Detoured {
-		p.goodPaths[receipt.Committee] = m.Path
-	}
-	delete(p.failures, receipt.Committee)
-	p.logReceipt(t, receipt, names)
-	return work, true
+	p.arrivals = nil
+}
+
+func (p *Plane) isTrue(r rules.Receipt) bool {
+	p.work -= params.Work(len(r.Signatures)) * params.SignatureWork
+	_, err := p.seat.Rules.VerifyReceipt(r)
+	return err == nil
 }
 
 // newlySaved returns the reports that a receipt would save. It is not honest if it has one of the peer's that it cannot save.
-func (p *Plane) newlySaved(t *table, receipt rules.Receipt) (names []Name, honest bool) {
+func (p *Plane) newlySaved(receipt rules.Receipt) (t *table, names []Name, honest bool) {
+	i, found := p.search(receipt.Epoch)
+	if !found || !p.open(p.tables[i]) {
+		return nil, nil, true
+	}
+	t = p.tables[i]
 	for _, digest := range receipt.Digests {
 		name := Name(digest[:])
 		r := t.find(name)
@@ -63,11 +97,11 @@ func (p *Plane) newlySaved(t *table, receipt rules.Receipt) (names []Name, hones
 		report, intact := p.read(t.epoch, r.at)
 		choice := r.places.of(receipt.Committee).choice()
 		if choice < 0 || !receipt.Saves(choice, digest) || intact && (report.Digest() != digest || report.Holder != receipt.Holder) {
-			return nil, false
+			return t, nil, false
 		}
 		names = append(names, name)
 	}
-	return names, true
+	return t, names, true
 }
 
 // logReceipt also has the reports leave for the peer's mates. Liars may have signed it, and they must not be the only keepers.

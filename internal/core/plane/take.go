@@ -29,7 +29,7 @@ func (p *Plane) Take(now role.Moment, from roster.ID, m wire.Message) (work para
 	case wire.Ask:
 		return p.takeAsk(from, m)
 	case wire.Receipt:
-		return p.takeReceipt(m)
+		return p.takeReceipt(from, m)
 	case wire.Recall:
 		return p.takeRecall(m)
 	case wire.Question:
