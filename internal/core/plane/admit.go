@@ -76,9 +76,9 @@ func (p *Plane) takeNew(l *link, lane Lane, t *table, r Row) bool {
 	if !marks.has(toAny) {
 		return true
 	}
-	// The end of an allowance takes only verified reports, so that forgeries cannot use it all up.
+	// The end of an allowance takes only verified reports, so that others' forgeries cannot use it all up.
 	left := p.allowed(t, r.Report.Holder, at, marks)
-	if !p.spotCheck(l, t, r, left > 0 && left <= leastAllowance/2) {
+	if !p.spotCheck(l, t, r, left > 0 && left <= verifiedPlaces && !r.Marks.has(Own)) {
 		return true
 	}
 	marks |= p.lateness(t)

@@ -70,7 +70,7 @@ func (p *Plane) allowances(t *table) (all, each int) {
 	v, length := p.seat.Rules, p.seat.EpochLength()
 	elapsed := lo.Clamp(p.now.Wall.Sub(v.Genesis.StartOf(t.epoch))+length/4, length/4, length)
 	all = int(allowanceFactor * p.seat.PlannedMail() * elapsed.Seconds())
-	each = all * rules.Keepers / v.Layout.Committees()
+	each = all*rules.Keepers/v.Layout.Committees() + verifiedPlaces
 	if 2*t.busy <= v.Roster.Len() {
 		each = min(each, p.part())
 	}

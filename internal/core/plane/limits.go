@@ -75,6 +75,8 @@ const (
 	// leastAllowance covers chance, where a committee expects only a few of a holder's reports.
 	allowanceFactor = 4
 	leastAllowance  = 16
+	// verifiedPlaces are added to that for each committee, and take only verified reports.
+	verifiedPlaces = 8
 	// floodRows bounds what the allowances of a lying third add to a shelf, and so to memory.
 	floodRows = 1 << 18
 	// slowRows is how many slow rows a second all committees together keep. Each keeps at least leastSlowRows.
