@@ -149,9 +149,13 @@ func (p *Plane) readNote(t *table, at shelf.Offset, note []byte) {
 		in.Fill(name[:])
 		if before := t.find(name); before != nil && before.marks.has(toAny) {
 			marks = p.recall(marks, version, before.places)&^indexed | before.marks&indexed
-			if marks != before.marks { // Most of an earlier version's notes say nothing now.
-				p.push(t, row{name: name, places: before.places, marks: marks, at: before.at}, before)
+			if marks == before.marks&^offered { // Most of an earlier version's notes say nothing now.
+				return
 			}
+			if before.marks.has(Own) && !before.marks.has(Slow|earlier) {
+				marks |= offered
+			}
+			p.push(t, row{name: name, places: before.places, marks: marks, at: before.at}, before)
 		}
 	case receiptNote:
 		receipt, _ := rules.ReadReceipt(t.epoch, in.Rest()) // It was verified before it was logged.

@@ -35,6 +35,7 @@ const (
 	indexed // it is in the store's index
 	keeper  // it is bound for this peer's committee
 	earlier // it was logged under an earlier version, and is on no stream
+	offered // it is the peer's own, and a row before it has taken it to the mates
 
 	ToKeepers = ToHome | ToTwin
 	toAny     = ToHome<<Choices - ToHome

@@ -312,7 +312,7 @@ func (p *Plane) owes(l *link, r *row, fresh bool) (marks Marks, first bool) {
 	old := r.marks.has(Dealt | Late)
 	switch {
 	case l.mate:
-		if r.marks.has(Own) && r.marks.has(toAny) {
+		if r.marks.has(Own) && r.marks.has(toAny) && !r.marks.has(offered) {
 			marks = r.marks & (Own | ToKeepers | Shared)
 		} else if r.marks.has(Shared) && r.told>>l.seat&1 == 0 {
 			marks = Shared
