@@ -27,7 +27,8 @@ func (p *Plane) add(t *table, name Name, r evidence.Report, places places, marks
 		p.readEntry(t, row{name: name, places: places, at: at}, &e)
 		p.sum(t)
 	}
-	if marks.has(keeper) && !marks.has(Shared|Slow) && ofItem > 1 {
+	second := ofItem == 2 && places.of(p.committee) == ToTwin // It has not shared the first.
+	if marks.has(keeper) && (second || ofItem > 1 && !marks.has(Shared|Slow)) {
 		p.noteDetoured(r.Item, t.epoch)
 	}
 	return true
