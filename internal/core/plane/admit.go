@@ -14,7 +14,7 @@ func (p *Plane) takeRow(l *link, lane Lane, t *table, r *Row) bool {
 	p.work -= params.NameWork
 	if known := t.find(r.Name); known != nil {
 		if r.HasBody() && p.allowed(t, r.Report.Holder, known.places, r.Marks) < 0 { // It has used the line, though another link was first.
-			p.charge(l, lane, r.Report.Holder, p.price(l, lane, 0))
+			p.charge(l, lane, r.Report.Holder, p.price(l, lane, r.Report.Holder, 0))
 		}
 		return p.takeKnown(l, lane, t, known, r.Marks)
 	}
@@ -95,9 +95,9 @@ func (p *Plane) takeNew(l *link, lane Lane, t *table, r Row) bool {
 	case fills, left > 0 && marks.has(Late):
 		p.charge(l, lane, r.Report.Holder, dutyPrice)
 	case left <= 0:
-		p.charge(l, lane, r.Report.Holder, p.price(l, lane, marks))
+		p.charge(l, lane, r.Report.Holder, p.price(l, lane, r.Report.Holder, marks))
 	case slowed:
-		p.pay(l, lane, p.price(l, lane, marks))
+		p.pay(l, lane, p.price(l, lane, r.Report.Holder, marks))
 	}
 	return p.add(t, r.Name, r.Report, at, marks)
 }

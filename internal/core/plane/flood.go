@@ -150,9 +150,9 @@ func (p *Plane) slowShare() float64 { return slowRows / float64(p.seat.Rules.Lay
 func (p *Plane) keptRate() float64 { return min(max(p.slowShare(), leastSlowRows), p.carriedRate()) }
 
 // price is that of a row beyond its holder's allowance. If it adds nothing that this peer keeps, a lone large relay's mates must be able to pay for all of its mail.
-func (p *Plane) price(l *link, lane Lane, marks Marks) float64 {
+func (p *Plane) price(l *link, lane Lane, holder roster.ID, marks Marks) float64 {
 	price := lo.Ternary(marks.has(keeper), 1, p.keptRate()/p.carriedRate())
-	if lane == FirstLane && !l.mate { // Liars can give each carrier an allowance's worth.
+	if lane == FirstLane && !l.mate && holder != l.id { // Liars can give each carrier an allowance's worth. A holder knows its own.
 		return min(price, dutyPrice)
 	}
 	return price
