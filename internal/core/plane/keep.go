@@ -20,7 +20,7 @@ func (p *Plane) add(t *table, name Name, r evidence.Report, places places, marks
 	if e.Kept && ofItem >= p.seat.Sizes().Need {
 		p.out.Grown = append(p.out.Grown, role.Growth{Item: r.Item, Epoch: t.epoch, Holder: r.Holder})
 	}
-	if marks.has(keeper) && p.version() > 1 && p.seat.Rules.Assign(r.Item).Home == p.committee {
+	if marks.has(keeper) && p.version() > 1 && places.of(p.committee) == ToHome {
 		p.recallItem(r, t.epoch, ofItem)
 	}
 	if p.open(t) {
