@@ -26,6 +26,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [one-queue-for-confirmed-mail](one-queue-for-confirmed-mail.md) | a holder keeps mail until it is saved, and refuses what has no room |
 | [refusing-any-relay](refusing-any-relay.md) | how a full node refuses mail, in whatever order its relay sends it |
 | [late-proofs](late-proofs.md) | a committee proves what is unlisted, however late |
+| [what-a-report-costs](what-a-report-costs.md) | cheaper rows, a twin that shares less, and the memory of the largest network |
 | [junk](junk.md) | what a flood of claims costs under streams, and the rations that bound it |
 | [junk-on-thin-lines](junk-on-thin-lines.md) | why fast peers' floods made thin ones stale, and what yields now |
 | [what-a-juror-verifies](what-a-juror-verifies.md) | draws, long junk, batches, and the waits at a change of jury |
