@@ -17,7 +17,7 @@ Costs below are hundredths of a per cent of a core, from `perf` with the kernel 
 | A twin shares no item's only report, and its home names it nothing new | 294 kB/s of pages and 45 of bodies | 270 and 28 | small |
 | A link's odds of a spot check go on falling, from one in 64 to one in 256 | 19 | 8 | small, with the last change, which spared a tenth of the rows |
 | Rows are read and written in place, an item's committees are drawn once, and a Want is answered without unpacking | serving 30, draws 10 | 19, 4 | small |
-| The index has buckets of 48 and not 96, is not searched for a carried row, and a read takes 135 bytes and not 350 | counting 6 | 2 | small |
+| The index is not searched for a carried row, and a read takes 135 bytes and not 350 | searching 6 | 2 | small, with buckets of 48 and not 96. Those cost 2 MiB in the largest network, and were taken back |
 | The receipts of a tick are verified together | 16, among 600 | 15, among 800, with more receipts | not measured by itself |
 | The verified places of an allowance lie beyond four times the plan, and a holder's own link needs none | 19 for all that the plane verifies | 9 | as if among 1,000, together with the falling odds |
 | A holder's row goes whole to its mates once, and not again for each new mark | a relay with no receipts sent 1.6 times its calm bytes | under 1.5 | `TestAHolderThatGetsNoReceiptSendsLittleMore` |

@@ -30,7 +30,7 @@ const (
 	withinBits          = 64 - holderBits - chunkBits
 
 	// bucketRows is the mean length at which the table grows.
-	bucketRows = 48
+	bucketRows = 96
 	// sweepRows bounds the work of a Drop.
 	sweepRows = 1 << 19
 )
