@@ -47,7 +47,8 @@ func (p *Plane) takeKnown(l *link, lane Lane, t *table, known *row, marks Marks)
 	if marks.has(Shared) && l.mate && (lane != SlowLane || known.marks.has(Slow)) {
 		known.told |= 1 << l.seat
 	}
-	if known.marks.covers(marks) { // So it is with nearly all that mates name.
+	shares := lane == KeptLane && marks.has(ToTwin) && known.places.of(p.committee) == ToTwin // It may be one that a version must inherit.
+	if known.marks.covers(marks) && (!shares || known.marks.has(Shared)) {                    // So it is with nearly all that mates name.
 		return true
 	}
 	if marks.has(Own) && marks&ToKeepers&^known.marks != 0 { // Only its holder can send a report further.
@@ -56,6 +57,9 @@ func (p *Plane) takeKnown(l *link, lane Lane, t *table, known *row, marks Marks)
 		}
 	}
 	marks = p.believe(l, marks, known.places)
+	if shares {
+		marks |= Shared
+	}
 	if !p.fillsGap(l, lane, t.epoch, marks) {
 		marks |= Slow
 	}
@@ -82,7 +86,7 @@ func (p *Plane) takeNew(l *link, lane Lane, t *table, r Row) bool {
 		return true
 	}
 	marks |= p.lateness(t)
-	if at.of(p.committee) == ToTwin && !marks.has(Shared) && (lane == KeptLane || p.twinShares(t, r.Report, at)) {
+	if at.of(p.committee) == ToTwin && !marks.has(Shared) && (lane == KeptLane || p.twinShares(r.Report, at)) {
 		marks |= Shared
 	}
 	fills := p.fillsGap(l, lane, t.epoch, marks)
@@ -103,13 +107,9 @@ func (p *Plane) takeNew(l *link, lane Lane, t *table, r Row) bool {
 }
 
 // twinShares is for a report on its first way. Most items have only one, which lists nothing, and which its carriers keep too.
-// Whoever has that one then also gets all the later ones. A report that the home has carried, or that a version must inherit, has no such slack.
-func (p *Plane) twinShares(t *table, r evidence.Report, at places) bool {
-	v := p.seat.Rules
-	if v.Roster.Version > 1 && t.epoch < v.Roster.FromEpoch+pastMargin {
-		return true
-	}
-	if place, seated := v.Layout.Place(r.Holder); !seated || at.of(place.Committee) == ToHome {
+// Whoever has that one then also gets all the later ones. A report that the home itself has carried has no such slack.
+func (p *Plane) twinShares(r evidence.Report, at places) bool {
+	if place, seated := p.seat.Rules.Layout.Place(r.Holder); !seated || at.of(place.Committee) == ToHome {
 		return true
 	}
 	p.found = p.Shelves.Find(r.Item, p.found[:0])
