@@ -24,6 +24,7 @@ Costs below are hundredths of a per cent of a core, from `perf` with the kernel 
 | A holder pays in full for what it pours down its own path | 459 and 706 kB/s under floods of 2,500 and 10,000 a second | 340 and 456 | `TestAFloodCostsNoMoreForBeingLarger` |
 
 The last two were found by those tests. Each bounds a ratio, and failed once its calm side had become cheaper.
+So did `TestARosterChangeMakesNoBurstOfWork`, at 2.1 times the calm's traffic, while a twin shared all reports of a version's first five epochs. It now shares what is named to it in the second lane, and that is 1.8.
 
 ### Together
 
@@ -38,12 +39,15 @@ These are real nodes on 32 quiet cores, for two epochs, with no audit, and one r
 | `saved`, p50 and p99 (s), at a tempo of 2 to 3 | 3.8, 19.1 | 4.0, 18.0 |
 | share saved when the run ended | 0.994 | 0.982 |
 
+The last row may be the large relay's mail, and was not traced. A simulated `siege` among 105 saved every report, in 9.9 s at p99.
+
 **That is a fifth, and under a third with the lookups, where we wanted half.** 800 nodes still collapsed: the plane and shelves were 137 of an ordinary node's 337, and 127 of a liar's 277.
 
 ### Memory
 
 Rows are kept in runs of 1,024, so none is copied as a shelf grows. A row has its home and twin, from which its spares follow. A holder's allowances are one entry and not three.
 An old shelf that is read only for its summary leaves memory at once. Those took the peak from over 112 MiB to 105, with the profiler on. Half the garbage between collections, above 10,000 peers, took it to 100 and 101.
+The paced hand-over then kept those old shelves loaded again, and the test failed at 113. With that mended it peaked at 103, in one run on full cores. We wanted 95.
 
 Of that, 22 MiB is the program's pages and 7 the runtime's. About 50 is live: the list 15, the index 7, rows 3 to 6, and pages that wait for the flood budget 7. The last ten come and go each second, as the test's listings are remembered at forty times their true pace.
 

@@ -47,8 +47,9 @@ func (p *Plane) takeKnown(l *link, lane Lane, t *table, known *row, marks Marks)
 	if marks.has(Shared) && l.mate && (lane != SlowLane || known.marks.has(Slow)) {
 		known.told |= 1 << l.seat
 	}
-	shares := lane == KeptLane && marks.has(ToTwin) && known.places.of(p.committee) == ToTwin // It may be one that a version must inherit.
-	if known.marks.covers(marks) && (!shares || known.marks.has(Shared)) {                    // So it is with nearly all that mates name.
+	// A twin shares what the second lane names, since a version may have to inherit that.
+	shares := lane == KeptLane && marks.has(ToTwin) && known.places.of(p.committee) == ToTwin
+	if known.marks.covers(marks) && (!shares || known.marks.has(Shared)) { // So it is with nearly all that mates name.
 		return true
 	}
 	if marks.has(Own) && marks&ToKeepers&^known.marks != 0 { // Only its holder can send a report further.
