@@ -142,6 +142,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [known-senders](known-senders.md) | whom a relay never marks, and why senders' signatures are not evidence |
 | [remembering](remembering.md) | a week of listings, in a fixed room on the disk |
 | [relay](relay.md) | one judge for Postfix, Exim, Rspamd and SpamAssassin |
+| [each-interface](each-interface.md), [backlog](backlog.md), [quota](quota.md) | what each change gained at the ports; checks beyond the quota; a quota that follows the network |
 | [ports](ports.md) | Pyzor, the DNS list and Rspamd, and racing the servers that they replace |
 | [alone](alone.md) | a node with no network; how many recipients and reports it takes; what is stored, and what that costs |
 | [connecting](connecting.md) | merging with a site's Postfix, undoing that, and trying the path without delivering mail |
