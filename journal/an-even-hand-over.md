@@ -30,7 +30,7 @@ These are multiples of the calm's traffic among 66 peers under `siege`, with the
 |---|--:|--:|--:|
 | at `c298dc54` | 9.8 | | |
 | paced dealing, and recalls | 4.0 | 1.6 | 2.1 |
-| credit that starts at 64 rows, four Wants from a suspected link, and bans of varying length; no dealing until most streams have begun | 2.1 | 1.6 | 1.3 |
+| credit that starts at 64 rows (then in every session), four Wants from a suspected link, and bans of varying length; no dealing until most streams have begun | 2.1 | 1.6 | 1.3 |
 | the pace is reached over 10 s, in place of that wait | 2.0 | 1.6 | 1.3 |
 | the last seconds' unsaved reports are asked about over that time | **1.8** | 1.6 | 1.3 |
 
@@ -49,7 +49,30 @@ Another seed of the simulator gave 1.8 too. CPU peaks at 1.6. The p99 time to sc
 - **Tallies were stale until their reports had moved.** A member of the home cannot sign a count of reports that it lacks. A new test found that at once. Having a question recall the item would race the question's 2.5 s, and load old shelves at both ends. So the asker shows the home the reports that it has verified.
 - Spreading the Asks of *all* unsaved reports kept jurors behind after an outage, and `TestANetworkOutlivesItsFoundersInTime` failed. A backlog now asks at once.
 - Credit first began small in every session. `TestAttacksReachHonestPeers` then saw 769 of the 1,320 fakes that it wants on the wire, and one scene on full lines took 8.3 s where 7 are allowed. Only a new version has all forgers arrive at once, so the rule is now for its first 10 s.
+- Leaving recalls of listed items until the pace is reached gained nothing: 1.7 with it and without, on a later commit.
 - A rewrite kept all notes, so a long window would have gathered one for each row and version. They now go with their rows.
+
+## On real processes
+
+These have the settings of `init`, a third lying with 33 fakes a second each, and 32 cores. Each is one run, without the audit, just after the changes above.
+
+| scene | nodes | busy | p99 to score (s) | broken promises |
+|---|--:|--:|--:|---|
+| `peak` | 420 | 52 to 85% | 3.4 | none |
+| `churn` | 700 | 68 to 92% | 4.5 | none |
+| `rosters` | 420 | 80% before the change | 107 | 6,768 items late, and every peer stale |
+
+In the first two only the four seconds in which nodes restart are slow, and most so after a wipe: the median goes from 1.1 s to 2.1 and 3.0. We did not trace that. The third run's host also withheld about 3% of its CPU.
+
+**A version's provers took a window of junk for mail.** We expected the hand-over, and the queues showed 209,000 proofs among 100 nodes. A new prover has no levels, and begins with a sweep, so no holder stood out.
+By itself, one proved 527 fakes in 3 s, where the last had proved 163 in 30. It now takes over the last one's levels. A prover that has just restarted still has none.
+With that, 80 nodes on six shared cores had a p99 of 17 s and 29 late items, and got through the change. That is no controlled comparison: the run before had 100. A simulation of 36 showed no difference.
+
+A peer that does not keep up now also halves its pace in each beat, since a long window can be any number of times its mail. That was not measured apart.
+
+**Tallies could be stale for good.** A model that had not written the code saw two committees of three never inherit, after seven versions, a wipe and disks that hung. Its scene did not repeat.
+We found one way to that end. A peer released earlier versions once most of its streams had inherited, and in a small network those are its mates. A slower committee then had nobody to ask, and pacing makes committees slower.
+It now waits for every neighbour that says it has not inherited, for up to 96 epochs. `TestACommitteeThatHasInheritedWaitsForSlowerOnes` fails without that. We have not shown that it was this run's cause.
 
 ## What is left
 
