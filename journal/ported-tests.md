@@ -466,8 +466,8 @@ The milter's two refusing cases had a server that it had not met at 546f15f5 too
 | `judge.TestMarksAreFewAndSafeToShow` | It reads the latest hundred marks from the history on disk, since the list in memory is gone | Yes: the same assertions |
 | `cli.TestAFollowerCanJoin`, `TestARunningFollowerBecomesTheMemberThatJoined` | Their shared body also serves a node that was alone | Yes: their steps are unchanged |
 | `scan`'s tests of spam reports | They pass a reporter | Yes: only the call differs |
-| `judge.TestWhatReportsNowMakeOfACopy` | Two copies that are not spam were `not_spam`, and now have no word, since that word has a sweep bring mail back | Not yet read. Both must still not be `spam`, and a new test wants `not_spam` after a withdrawal |
-| `mail.TestATrapAJunkFolder…`, and others with a trap | Postfix tries deferred mail again after 3 s, not 1. In whole seconds, 1 s can be at once: the queue file was then still locked ("skipped, still being delivered"), and Postfix put it off beyond the test's patience | Not yet read. No assertion or deadline has changed |
+| `judge.TestWhatReportsNowMakeOfACopy` | Two copies that are not spam were `not_spam`, and now have no word, since that word has a sweep bring mail back | As strict. Both must still not be `spam`, and a new test wants `not_spam` after a withdrawal |
+| `mail.TestATrapAJunkFolder…`, and others with a trap | Postfix tries deferred mail again after 3 s, not 1. In whole seconds, 1 s can be at once: the queue file was then still locked ("skipped, still being delivered"), and Postfix put it off beyond the test's patience | As strict. No assertion or deadline has changed |
 
 ## For the pace of refused mail
 
@@ -496,12 +496,11 @@ A model that had made none of them read each against its original.
 | `rules.TestOnlyAHandoverHead…`, again | It follows a rule that changed: half may sign in the epoch before a write-off. One epoch sooner is still refused |
 | the slice's four tests | The same sizes, seeds and limits. Stand-in twins now prove, as real ones do. An audited item is drawn again if liars are on every path by which a keeper could gather its reports, and the tests print how many were. With the committees of 9 in `TestASliceListsDrawnClaims` that is one item in twelve, so any change to the core could fail it. Their loaded peers have since been given campaigns to prove as well |
 | `shelf.TestAppendCountsAnItemsKeptEntries` | As strict. `Append` no longer counts for an entry that is only carried, so `Find` shows that those are not indexed, and a kept entry shows the count after a drop |
-| the slice's four tests | The same sizes, seeds and limits. Stand-in twins now prove, as real ones do. An audited item is drawn again if liars are on every path by which a keeper could gather its reports, and the tests print how many were. With the committees of 9 in `TestASliceListsDrawnClaims` that is one item in twelve, so any change to the core could fail it |
 | `node.TestThePyzorPortOpensAndRefuses…`, `inlet.TestASightingThatWaitedInTheSocket…`, `inlettest` | As strict. A handler now comes with a second function, a door has further fields, and the stand-in has `Check`. What the protocols' tests no longer reach of a check is in `inlet.TestACheckWithinTheRateWaitsForTheLog` |
+| `sim.TestOverloadedMachinesGoOnListing`, with `-short` only | The same load and limits. Its proof that there was an overload is now that a quarter of the capacity had to wait, and not a refusal or a drop: ten seconds leave a backlog that is listed in time. The full scene still wants one |
 
 That reader changed three things in `contrib/promise-check`. Its rule `majority` takes a tally under any version that has been in force since the tally's epoch, and still verifies the signers against that one.
 Its upgrades set `trust_anyone`, as the changelog says. Another model read and accepted those two. It also takes no mail for accepted if the node's 503 says that it was refused.
-| `sim.TestOverloadedMachinesGoOnListing`, with `-short` only | The same load and limits. Its proof that there was an overload is now that a quarter of the capacity had to wait, and not a refusal or a drop: ten seconds leave a backlog that is listed in time. The full scene still wants one |
 
 ## For outages
 
@@ -527,3 +526,21 @@ Its upgrades set `trust_anyone`, as the changelog says. Another model read and a
 |---|---|
 | `ambush.TestAttacksReachHonestPeers/shout` | It wants twice the calm's first proofs, as before, but counts only those on paths, which is how that attack sends them. A calm liar's core now pushes some to its mates |
 | the transcript `juror/testdata/lead.txt` | Its first scene begins after the jury's opening, and its output is unchanged. A new scene has the opening |
+
+## A second reading of the switch, and of all up to 09a9905a
+
+A model that had made none of these changes read every changed test against its original, and compared the names of all tests. It did not read the unit tests that went with the old plane's packages.
+
+| test | as strict? |
+|---|---|
+| `ambush.TestProbesAreMadeAgainAfterAnOutage`, and three others of lost probes | **They had been deleted by mistake,** when a new file took their file's name. They are back word for word, and pass. No other test has gone since the switch |
+| those that the switch changed | As strict as under the tag. No limit, seed or load differs. `TestOverfullMachinesRecoverFromACut` was marked for the old plane, and is now marked for streams |
+| `ambush.TestAMemberWithAFailedDiskNeitherSignsNorVouches` | Stricter. It fails if a failed disk is not taken for an absence, which the reader tried |
+| `ambush.TestRenewalsWaitForReceipts` | As strict as in the old plane. Its quarter now bounds the growth of the last six epochs, since shelves drop nothing |
+| the planted bug of the jury's order | As strict. The bug is the same, and its new scene wants all twelve campaigns. The simulation that it left still runs |
+| `sim.TestOverloadedMachinesGoOnListing`, with `-short` | **Weaker.** Its rates and its bound on queues are the same, but it no longer shows that anything is refused. So the run under the race detector does not reach that code by this test. The full scene does |
+| the slice's four tests | **Weaker in two ways.** Stand-in twins list what a real home fails to. With the real provers made mute, the two short tests still fail, but by only 1 item of 2 and 1 of 4. And an item with no honest path is drawn again, which is right for the model, but is an exception to promise 1 that no document had. It is now among [the breaks](../docs/promises.md#where-they-break). No item is drawn again with today's seeds in those two |
+| `sim.TestARosterChangeMakesNoBurstOfWork` | The old plane's test, word for word |
+| `ambush.TestAttacksReachHonestPeers/shout`, `lead.txt`, `shelf`'s tests, `list`'s tests of what lapses, the six planted bugs that follow `Dealt`, and the tests of outages above | As strict |
+| `verdict.TestWaitingMakesSoundOnlyWhileInTouch` | Three checks are gone with `AfterOutage`. The rest are the same |
+| `judge.TestWhatReportsNowMakeOfACopy`, the trap's Postfix, `browser.TestTheLiveView` | As strict. Each still wants one exact answer, and no deadline is longer |
