@@ -115,6 +115,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [long-soak-third](long-soak-third.md) | a shorter soak of the protocol with heads, each failure traced; and the fuzz targets |
 | [many-runs](many-runs.md) | what 200, 1,000 and 5,000 real processes and a third soak found |
 | [scripts-that-could-not-tell](scripts-that-could-not-tell.md) | why twenty old scripts no longer passed, and where three leads from a stress test led |
+| [large-shapes](large-shapes.md) | what grows from 1,000 peers to 400,000, why 3,000 collapsed, and what the large runs will cost |
 | [three-sites](three-sites.md) | this protocol on many machines, with loss of power, of disks and of a site |
 | [roster-change](roster-change.md) | what a roster change and a restart cost, filing mail ahead of a version, and handing over only the rest |
 | [handover](handover.md) | why a roster version begins by a handover head, and not by the clock |
