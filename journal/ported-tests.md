@@ -525,7 +525,6 @@ Its upgrades set `trust_anyone`, as the changelog says. Another model read and a
 | test | as strict? |
 |---|---|
 | `ambush.TestAttacksReachHonestPeers/shout` | It wants twice the calm's first proofs, as before, but counts only those on paths, which is how that attack sends them. A calm liar's core now pushes some to its mates |
-| the transcript `juror/testdata/lead.txt` | Its first scene begins after the jury's opening, and its output is unchanged. A new scene has the opening |
 
 ## A second reading of the switch, and of all up to 09a9905a
 

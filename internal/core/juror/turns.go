@@ -57,15 +57,7 @@ func (j *Juror) gathering(now role.Moment, of class) time.Duration {
 	if of != listing {
 		return params.SlowBeat(j.seat.Sizes().Juries, j.seat.EpochLength())
 	}
-	return min(j.opening(now, now.Urgent().Slow(params.Beat(j.seat.Sizes().Juries))), params.LongestBeat)
-}
-
-// opening halves a wait in a jury's first moments. One jury in three has a lying first rank, and what that buries waits until another has the lead.
-func (j *Juror) opening(now role.Moment, wait time.Duration) time.Duration {
-	if now.Pressed || now.Wall.Sub(j.start) >= params.Opening {
-		return wait
-	}
-	return wait / 2
+	return min(now.Urgent().Slow(params.Beat(j.seat.Sizes().Juries)), params.LongestBeat)
 }
 
 // trip is the unit of a juror's waits. On full lines the long messages of a ballot are late, though heartbeats are not.
@@ -96,7 +88,7 @@ func (j *Juror) due(now role.Moment, w *waiting) time.Duration {
 		at, step = w.since+now.Stretch(wait), 3*step
 	}
 	if j.rank != j.lead {
-		at += j.opening(now, now.Urgent().Stretch(params.Grace)) + j.behind(j.rank, step)
+		at += now.Urgent().Stretch(params.Grace) + j.behind(j.rank, step)
 	}
 	return max(at, w.heldUntil)
 }
@@ -157,7 +149,7 @@ func (j *Juror) early(now role.Moment, h *hearing) bool {
 	}
 	named, late, signed := j.casesOf(&h.motion), false, 0
 	for _, c := range named { // It may have been fetched for this ballot, which must outlast the wait.
-		wait := min(j.gathering(now, c.class), params.Idle) + j.opening(now, params.Grace/2)
+		wait := min(j.gathering(now, c.class), params.Idle) + params.Grace/2
 		if c.coveredBy&(1<<(j.lead%64)) != 0 {
 			wait += ballotTime(now, c.class, 0)
 		}
