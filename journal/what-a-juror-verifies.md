@@ -11,7 +11,7 @@ So the aim of halving a juror's cost is missed. What is left is the junk, the si
 
 | change | gain | measured by |
 |---|---|---|
-| Draws are checked only in proofs whose counts rest on tickets. Where all holders report, that is a proof of 384 | From 1,025 to 35,000 peers, a report costs a juror, a carrier or a prover 15 µs and not 165 | arithmetic, at the simulator's prices |
+| Draws are checked only in proofs whose counts rest on tickets. Where all holders report, that is a proof of 384 | From 1,025 to 35,000 peers, a report costs a juror, a carrier or a prover 15 µs and not 165. A juror as if among 3,000 verified for 2.1% of a core and not 7.3, but that shape still filled its machine and broke promises | arithmetic; one run each of 420 real nodes, on commits with other changes between them |
 | Loud recounts of over 32 holders have an eighth of a share to themselves | From 334 such reports a second to 42, which is a seventh of a juror's checks among 600. A large relay's short recount no longer waits 24 s behind each | arithmetic; `TestALargeRelaysRecountWaitsBehindNoLongOne` |
 | A batch has up to 1,024 signatures, and not 512 | 18.4 µs each and not 22.1, in a full batch under 1,000 uneven keys | one benchmark, on a busy machine |
 | A jury halves its waits for its first 1.2 s. **This was reverted:** see below | p99 to score 1.50 → 1.30 s, and 1.22 → 1.18. CPU rose by under a hundredth | two seeds of `siege` among 45 in the simulator, with five epochs of 15 s, and without its flood and its rare items |
