@@ -103,3 +103,20 @@ Each is one run on real processes, once members [always kept old reports](member
 No answer in them was too low and not stale, as far as a to d judge that; e had up to 12 counts that missed their deadline.
 
 **Leads that nobody has repeated.** A small network had not recovered 230 s after a burst and a cut. A drained one with a full window went stale as an epoch began.
+
+## Under streams
+
+We tried `TestOverfullMachinesRecoverFromACut` again at `005850f4`, and it still fails. Each row is one run of its scene, with the test's seed. The test has a speed of 0.17, and its twin, which passes, 0.22.
+
+| cores' speed | change | violations of `listed` | of `count` | p99 to flag (s) |
+|--:|---|--:|--:|--:|
+| 0.17 | no cut | 0 | 0 | 16.8 |
+| | none | 90 | 8 | 66.5 |
+| | no peer is ever backed up, or refuses for being stale | 6 | 0 | 33.7 |
+| 0.19 | none | 3 | 0 | 34.7 |
+| | no such refusals | 1 | 0 | 21.1 |
+| 0.205 | none | 0 | 0 | 21.3 |
+
+Before the plane was made cheaper the second row had 164 and 38. **The limit is one peer.** After the heal the large relay ticks 0.4 to 1 s late for 25 s, on its share of a core. It is stale for over 10 s, and its unsaved reports grow from 4,500 to 9,200. An ordinary peer that we followed was back under 50 ms in 13 s.
+Refusing its mail makes fifteen times as many violations as taking it, since those items are due whether it takes them or not. But the rules for refusing are what keep a true overload short, so we did not drop them, and the test fails without them too.
+What is left to try is to let a peer that is stale put its own backlog off until it has the list, and to refuse only where the *network* is behind.
