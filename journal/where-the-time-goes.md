@@ -1,6 +1,6 @@
 # Where the time goes
 
-**With the settings of `init`, 1,000 nodes on 160 cores now score an item in 2.0 to 4.6 s at p99, where they took 9.9. On 32 cores 600 hold, and 1,000 do not. 3,000 collapse on 640 cores.**
+**With the settings of `init`, 1,000 nodes on 160 cores now score an item in 2.0 to 4.6 s at p99, where they took 9.9. On 32 cores [700 hold](#the-third-table), and 1,000 do not. 3,000 collapse on 640 cores.**
 All figures are of `-tags streams`. The default build has the changes to the jury and the scheduler too, but we did not time it again.
 
 **The question for many machines.** On 32 cores, 1,000 nodes list nothing under the new counting plane, so that run shows only a queue. Where does a listing's time go among 1,000 when CPU is not the limit, and what does a node then cost?
@@ -184,3 +184,32 @@ No run had the audit. The last column is the core-seconds that the host withheld
   So we did not run 10,000, which would also have needed over 2,000 cores.
 
 The borrowed machines took 124 core-hours in all.
+
+## The third table
+
+This is one machine of 32 cores, after streams had become the only plane, and after a round of savings in the plane, the jury and [the ticks](naps.md). [The manual](../docs/performance.md#time-to-score) has the times of every workload.
+Figures are hundredths of a per cent of a core, by `contrib/bench/measure.py --profile ROLE:purposes`, with the kernel. Each half is of `siege` with the settings of `init`, at the largest size that held. The runs are on different seeds, and each column is one run.
+
+| purpose | 600 at `0e84d49d`: ordinary | juror | liar | 700 at `09a9905a`: ordinary | juror | liar |
+|---|--:|--:|--:|--:|--:|--:|
+| counting | 174 | 183 | 147 | 108 | 112 | 101 |
+| shelves | 38 | 41 | 28 | 28 | 28 | 22 |
+| proofs | 33 | 47 | 15 | 23 | 40 | 14 |
+| the jury | 6 | 266 | 13 | under 4 | 380 | 12 |
+| certificates, and BLS that lost its stack | 36 | 42 | 2 | 51 | 57 | under 4 |
+| frames | 42 | 57 | 55 | 41 | 63 | 51 |
+| HTTP | 19 | 21 | | 19 | 18 | |
+| syncs | 21 | 20 | 2 | 14 | 11 | under 4 |
+| the collector | 19 | 45 | 12 | 13 | 40 | 6 |
+| waking | 14 | 16 | 2 | 13 | 15 | under 4 |
+| the rest | 37 | 67 | 55 | 38 | 65 | 53 |
+| **all** | **439** | **805** | **331** | **348** | **829** | **259** |
+| how many | 328 | 72 | 200 | 398 | 69 | 233 |
+| updates a second | 2.2 | | | 3.1 | | |
+
+- **An ordinary node and a liar each cost a fifth less,** nearly all of it in the plane. The first run also broke promises, and so had fewer certificates to check.
+- **A juror costs no less,** since its work grows with the network's campaigns. Another run among 600 gave it 942, with 381 for the jury.
+- **1,000 nodes at these prices need 36 cores:** 21 for ordinary nodes, 6 or more for jurors, 8.6 for liars and 1 for the lab. The machine holds up to about 26.5, so a quarter is still missing.
+- **With the default epoch the tail is short.** With five-minute epochs 600 nodes scored in 1.6 s at p99, on a machine that was 76% busy. That run timed only its first minute's items, so no change of jury is in it.
+  An earlier run of that length, among 48 on a shared machine, had 22 violations of `stale` from the end of its first epoch. Its disk was holding calls for up to 10 s then, and the quiet run passed that moment with a stale share of 0.02% in all.
+- **The machine is late well before it is full.** At 77% busy the median tempo was already 1.5 to 1.9. We suppose that is because every node checks the same certificate within a few ticks.
