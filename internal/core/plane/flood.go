@@ -168,11 +168,12 @@ func (p *Plane) setFloodBudget() {
 	switch {
 	case p.manyDraw(): // That mail is owed, and lines and disks hold it back by themselves.
 		rate, seals = max(p.carriedRate(), p.slowShare())/lo.Ternary(now.Crowded, tempo, 1), math.Inf(1)
-	case !p.flooded():
-		seals = math.Inf(1)
-	case now.Pressed && !now.Crowded: // It fills the line or the disk, to which a slower tempo gives no relief.
+	case now.Pressed && !now.Crowded && (p.flooded() || len(f.drawn) > 1):
+		// It fills the line or the disk, to which a slower tempo gives no relief. A thin line may bring too little to use up the budget.
 		rate /= tempo
 		seals = rate / seats
+	case !p.flooded():
+		seals = math.Inf(1)
 	}
 	if _, keeps := p.spareRows(); p.takes(tight) {
 		rate = min(rate, keeps)
