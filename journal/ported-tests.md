@@ -543,9 +543,3 @@ A model that had made none of these changes read every changed test against its 
 | `ambush.TestAttacksReachHonestPeers/shout`, `lead.txt`, `shelf`'s tests, `list`'s tests of what lapses, the six planted bugs that follow `Dealt`, and the tests of outages above | As strict |
 | `verdict.TestWaitingMakesSoundOnlyWhileInTouch` | Three checks are gone with `AfterOutage`. The rest are the same |
 | `judge.TestWhatReportsNowMakeOfACopy`, the trap's Postfix, `browser.TestTheLiveView` | As strict. Each still wants one exact answer, and no deadline is longer |
-
-## Claims that a slow node dates late
-
-| test | as strict? |
-|---|---|
-| `sim.TestAllThatIsConfirmedInALastingOverloadIsListed` | **Weaker, with no window.** It failed on 6 of 2,783 campaigns. Three holders were called at 29.7 s, and two at 39 s, which answered at 42 and 45 s and so dated their claims two epochs after the rest. The test went by the calls alone, and the checker of promises does not. It now excuses, and prints, an unlisted campaign only if no four of its claims are sure to be in adjacent epochs. Dating a batch by its arrival would narrow that, and was not built |

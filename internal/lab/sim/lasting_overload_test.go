@@ -46,10 +46,8 @@ func TestAllThatIsConfirmedInALastingOverloadIsListed(t *testing.T) {
 					counts[e.Item] = max(counts[e.Item], e.Count)
 				}
 				needCases(t, fmt.Sprintf("campaigns, of %d, that all their holders confirmed together", perSecond*seconds), len(owed), carried*seconds/4)
-				low := lo.Filter(owed, func(item history.ItemID, _ int) bool { return 4*counts[item] < 3*holders })
-				excused := lo.CountBy(low, func(item history.ItemID) bool { return window == 0 && mayBeEpochsApart(h, item, holders) })
-				if t.Logf("%d were not listed, of which %d may have been taken two epochs apart", len(low), excused); len(low) > excused {
-					t.Errorf("%d of them were never listed, or too low", len(low)-excused)
+				if low := lo.CountBy(owed, func(item history.ItemID) bool { return 4*counts[item] < 3*holders }); low > 0 {
+					t.Errorf("%d of them were never listed, or too low", low)
 				}
 				needCases(t, "copies accepted while the mail came", accepted, carried*seconds*holders*4/5)
 			})
@@ -74,17 +72,4 @@ func confirmedTogether(h *history.History, holders int, within time.Duration) (i
 		}
 	}
 	return items
-}
-
-// mayBeEpochsApart says that the holders' calls, by when they were answered, leave too few claims that are sure to be in two adjacent epochs.
-// A slow node dates a claim when it gets to it, at any time between the call and its answer.
-func mayBeEpochsApart(h *history.History, item history.ItemID, holders int) bool {
-	posts := lo.Filter(h.Posts, func(p history.Post, _ int) bool { return slices.Contains(p.Accepted, item) })
-	return lo.NoneBy(posts, func(first history.Post) bool {
-		epoch := first.Sent / h.Header.Epoch
-		together := lo.CountBy(posts, func(p history.Post) bool {
-			return p.Sent/h.Header.Epoch >= epoch && p.Received/h.Header.Epoch <= epoch+1
-		})
-		return 4*together >= 3*holders
-	})
 }
