@@ -494,7 +494,7 @@ A model that had made none of them read each against its original.
 | `sim.TestARosterChangeMakesNoBurstOfWork` | **Another test.** The old one bounded the burst at twice the calm, which streams miss. This one enforces such limits and judges what clients see, with no violation allowed. Its limits are more than twice the calm for peers below the mean, and its bound on scores is one run of the old plane |
 | the certificates of `TestMailThatCameEarly…` | The new check wants 99% of them in time, and no longer all. Every listing must still be shown in time |
 | `rules.TestOnlyAHandoverHead…`, again | It follows a rule that changed: half may sign in the epoch before a write-off. One epoch sooner is still refused |
-| the slice's four tests | The same sizes, seeds and limits. Stand-in twins now prove, as real ones do. An audited item is drawn again if liars are on every path by which a keeper could gather its reports, and the tests print how many were. With the committees of 9 in `TestASliceListsDrawnClaims` that is one item in twelve, so any change to the core could fail it. Their loaded peers have since been given campaigns to prove as well |
+| the slice's four tests | The same sizes, seeds and limits. A stand-in twin now proves an item if it has no honest path to the home. An audited item is drawn again if liars are on every path by which a keeper could gather its reports, and the tests print how many were. With the committees of 9 in `TestASliceListsDrawnClaims` that is one item in twelve, so any change to the core could fail it. Their loaded peers have since been given campaigns to prove as well |
 | `shelf.TestAppendCountsAnItemsKeptEntries` | As strict. `Append` no longer counts for an entry that is only carried, so `Find` shows that those are not indexed, and a kept entry shows the count after a drop |
 | `node.TestThePyzorPortOpensAndRefuses…`, `inlet.TestASightingThatWaitedInTheSocket…`, `inlettest` | As strict. A handler now comes with a second function, a door has further fields, and the stand-in has `Check`. What the protocols' tests no longer reach of a check is in `inlet.TestACheckWithinTheRateWaitsForTheLog` |
 | `sim.TestOverloadedMachinesGoOnListing`, with `-short` only | The same load and limits. Its proof that there was an overload is now that a quarter of the capacity had to wait, and not a refusal or a drop: ten seconds leave a backlog that is listed in time. The full scene still wants one |

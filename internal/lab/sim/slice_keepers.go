@@ -48,14 +48,15 @@ func (r *standIns) keep(b *bound, committee int, delay time.Duration) {
 		}
 		r.kept[at][b.Holder] = b.Report
 		r.spreadRow(b, plane.ToHome, committee)
-		if len(r.kept[at]) == r.rules.Roster.Sizes.Need {
+		if len(r.kept[at]) == r.rules.Roster.Sizes.Need && !r.hasHonestPath(committee, b.choices[0]) {
 			reports := slices.SortedFunc(maps.Values(r.kept[at]), rules.InProofOrder)
 			r.after(params.BatchEvery(r.Epoch)/2, func() { r.proveAsKeeper(committee, reports, 1) })
 		}
 	})
 }
 
-// proveAsKeeper has a twin or a spare prove what the home has left unlisted. Liars may be on every path between them.
+// proveAsKeeper has a twin or a spare prove an item, if liars are on every path to its home.
+// A real one proves whatever stays unlisted, but that would cover for a fault of the members that run.
 func (r *standIns) proveAsKeeper(committee int, reports []evidence.Report, tries int) {
 	if item := reports[0].Item; r.listed[item] == 0 {
 		r.sendProof(committee, rules.Proof{Item: item, CountedIn: r.epoch(), Reports: reports}, false)
