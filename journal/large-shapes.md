@@ -81,7 +81,11 @@ The real runs were stopped too soon to time an item. The slices of 1,000 and 10,
 With whole juries, slices of 10,000, and of 3,000 with claims, took 21 and 12 GB, and we ended both after twelve minutes. So no slice here has a whole jury above 1,000 peers, and none covers two epochs.
 
 **`TestASliceListsDrawnClaims` had been put down to eager proofs, wrongly.** Its committees of 9 leave one pair in seven with no honest path over three hops. In the failing run the twin had every report, and stand-ins proved nothing that they kept.
-With that mended the next draw had an item that no keeper could gather, as one in twelve is there. Such an item is now drawn again.
+With that mended the next draw had an item that no keeper could gather, as one in twelve is there. Such an item is now drawn again. A stand-in twin proves only what cannot reach the home, or it would cover for the provers that run.
+
+**The test then failed again, and is not mended.** One of an item's ten holders had no honest path to the home or the twin, as is so for 18% of the items there. Its Asks went through the choices 6 s apart, and a spare brought the report home.
+The item was certified after 27 s. Promise 1 allows ten minutes, but the test's watch ended about 3 s before the lease did. It passes now only because a later change drew other holders, and any change to the core can fail it again.
+A holder could ask its spares sooner, or the test could be replaced by one with committees of 15. We tried neither.
 
 ## `tallylab time`
 
