@@ -106,3 +106,5 @@ The base is the last runs of 1,000, which kept 110 cores busy with the settings 
 800 cores should hold about 5,000 nodes. Nearly two fifths of the busy cores are the tunnels', so a cheaper node alone cannot reach the aim.
 
 The rehearsal has nine namespaces and 36 nodes. This kernel cannot delay packets, so its sites have no distance. `failures` ran to its end on three cores that other work was using, and broke one promise: a node of the wiped machine was stale for 6.7 s of a minute, where 5 are allowed. Its p99 to score was 5.2 s.
+That was before the hand-over was paced. `large` and `large-outage` were not rehearsed; one machine's share of 10,000 was started alone.
+All figures here are also from before the savings in the counting plane that end with `ee67bade`.
