@@ -59,6 +59,20 @@ With a third lying and dropping, no honest member has a given pair of reports on
 The holder's mates keep the report too, so a wiped home has two committees to be refilled from, as before. That is not so if the holder sits in the home, nor for what a version inherits, and those are shared at once.
 The price is slack. An unsaved first report is at about 9 of the twin's 14 honest members, and not at all of them. If liars are on every path to its home, it gets there only by an Ask.
 
+## A thin line as a flood begins
+
+`TestThinLinesStayCurrentWhileFastPeersListAFlood` passed and failed by turns as other changes landed. Five liars spend their standing credit in the first two seconds, which is 2 MB for a line of 250 kB/s. The thin peer then fetches updates too late, and has gaps about 9 s into the flood.
+It never took itself to be flooded, since its line brought too few rows to use up the budget.
+
+| rule | the longer stale time of two thin peers, on five seeds (s) |
+|---|---|
+| as it was | 0, 2.4, 6.2, 0, 0 |
+| **a full line cuts the budget once several holders draw on it** | 0, 3.8, 4.9, 0, 0 |
+| that, and it wants only eight names of a page at a time | 3.8, 2.4, 4.5, 0, 0 |
+| the second lane's credit starts small in every session | 0, 3.7, 4.8, 1.5, 6.0 |
+
+**The rule that we kept is within the noise, and the test's pass is mostly a new draw.** The limit is 5 s. The cause is the standing credit, which should follow what a link has lately used. That would change every burst, and was not built (M240).
+
 ## What was not built
 
 | idea | why not |
