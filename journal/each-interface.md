@@ -44,6 +44,21 @@ Sifting shows no gain in its one run of the rate, though the lookups that it spa
 - The scan's client named no recipient, so the site counted each message as another reader's, and rightly hinted at their shared text. The lab called that 224 wrong answers.
 - A cheaper clock, which reads the boot clock only when Go's two have moved apart, was not taken. It changes what notices a suspension.
 - Merkle batches of claims were not built. An earlier trial with no signatures at all bounded their gain at 19 µs a claim.
+- The milter was given a node's pacing of the collector, which suits letters and not large messages: a scan of 10 MB fell from 50 a second to 35, until it was copied less.
+
+## A trial that should be taken
+
+[trials/one-clock-for-a-batch.patch](trials/one-clock-for-a-batch.patch) has two changes. The driver's lock counts its turns, so a batch of questions reads the clock once while the node rests. And the milter's collector never allows less garbage than Go's would.
+Only the inlet's tests were run with it, so it is not in the product. These are CPU times in µs, in runs that took turns on a busy machine. The third pair was cut short.
+
+| call | without | with |
+|---|--:|--:|
+| Pyzor `info` | 10.9, 10.3, 11.2 | 8.6, 9.2 |
+| `check`, repeats | 8.7, 8.6, 9.9 | 7.4, 7.1 |
+| scan, 10 MB | 15,300, 15,500, 19,700 | 13,300, 13,900 |
+| milter, 10 MB | 40,000, 42,900, 49,000 | 36,000, 34,100 |
+
+An earlier pair went the other way: `info` took 7.2 without and 10.0 with it, and repeats 6.3 and 8.0.
 
 ## What stands in the way of the rest
 

@@ -22,6 +22,8 @@ Of a node's time at 15,000, signing took 13%, verifying 15%, gathering seals 17%
 
 **It has a price.** A network that is offered more than it can carry now fills its cores, and scores in 4 s where the fixed quota would have refused half of the mail.
 
+Holding the quota at 1,050 while the tempo is above 1 may give that time back. It was not tried.
+
 ## The rule
 
 | option | |
