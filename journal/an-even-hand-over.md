@@ -68,6 +68,8 @@ In the first two only the four seconds in which nodes restart are slow, and most
 By itself, one proved 527 fakes in 3 s, where the last had proved 163 in 30. It now takes over the last one's levels. A prover that has just restarted still has none.
 With that, 80 nodes on six shared cores had a p99 of 17 s and 29 late items, and got through the change. That is no controlled comparison: the run before had 100. A simulation of 36 showed no difference.
 
+**`rosters` still fails.** With all of these changes, at `09a9905a`, 500 nodes over four epochs had a median of 1.3 s and a p99 of 21 s, with 3,672 violations among 5,885 items, and 348 of `stale`. We did not trace that run. One more of 80 nodes got only two cores, and was stale from its start.
+
 A peer that does not keep up now also halves its pace in each beat, since a long window can be any number of times its mail. That was not measured apart.
 
 **Tallies could be stale for good.** A model that had not written the code saw two committees of three never inherit, after seven versions, a wipe and disks that hung. Its scene did not repeat.
