@@ -147,6 +147,15 @@ def slow_committee(s: Stage) -> None:
 
 
 @scene
+def committees(s: Stage) -> None:
+    """Each committee in turn loses its disks, once the last is ready."""
+    pages = [s.net.call(0, f"/v1/items/{i:040}/tally")[1] for i in range(30)]
+    for committee in sorted({tuple(page["committee"]) for page in pages}):
+        s.wipe(sorted(s.mail.record.node_of[peer] for peer in committee))
+        s.mail.recover()
+
+
+@scene
 def files(s: Stage) -> None:
     """A third at a time find a file of their data missing, cut short or changed."""
     def remove(path: pathlib.Path) -> None:

@@ -1,5 +1,6 @@
 """Scenes in which campaigns straddle roster versions, while nodes fail."""
 
+import contextlib
 import signal
 import time
 
@@ -47,9 +48,7 @@ def handovers(s: Stage) -> None:
     s.mail.recover()
 
 
-@scene
-def wiped_handover(s: Stage) -> None:
-    """A third lose power as a version begins, and a third their disks at the next. All are then paused over the start of a third."""
+def fail_at_two_versions(s: Stage) -> None:
     s.restart_authorities("1s")
     straddle(s)
     with s.fault("power cut", s.third()) as nodes:
@@ -58,6 +57,25 @@ def wiped_handover(s: Stage) -> None:
     straddle(s)
     s.wipe(s.third())
     s.wait(2.5)
+
+
+@scene
+def hung_handover(s: Stage) -> None:
+    """A third lose power as a version begins, and a third their disks at the next. All disks then hang over the start of a third."""
+    fail_at_two_versions(s)
+    with s.fault("hang the disks of", s.net.nodes) as nodes, contextlib.ExitStack() as frozen:
+        for n in nodes:
+            s.net.shell(f"fsfreeze --freeze d{n}")
+            frozen.callback(s.net.shell, f"fsfreeze --unfreeze d{n}")
+        s.restart_authorities("24h")
+        s.wait(8)
+    s.mail.recover(150)
+
+
+@scene
+def wiped_handover(s: Stage) -> None:
+    """A third lose power as a version begins, and a third their disks at the next. All are then paused over the start of a third."""
+    fail_at_two_versions(s)
     with s.fault("pause", s.net.nodes) as nodes:
         s.net.send(signal.SIGSTOP, *nodes)
         s.restart_authorities("24h")
