@@ -121,7 +121,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [handover](handover.md) | why a roster version begins by a handover head, and not by the clock |
 | [mending-the-handover](mending-the-handover.md) | write-offs that need half of the members, disks that forget a promise, whose bar judges an entry, and a follower's quorum |
 | [judging-absences](judging-absences.md) | a rule for who has the past, and why it was undone |
-| [promise-check-of-streams](promise-check-of-streams.md), [promise-check-of-protocol-8](promise-check-of-protocol-8.md), [promise-check-of-protocol-7](promise-check-of-protocol-7.md), [promise-check-of-protocol-6](promise-check-of-protocol-6.md), [promise-check-to-958722a](promise-check-to-958722a.md) | every run of the checks from outside, and what each found |
+| [promise-check-after-the-switch](promise-check-after-the-switch.md), [promise-check-of-streams](promise-check-of-streams.md), [promise-check-of-protocol-8](promise-check-of-protocol-8.md), [promise-check-of-protocol-7](promise-check-of-protocol-7.md), [promise-check-of-protocol-6](promise-check-of-protocol-6.md), [promise-check-to-958722a](promise-check-to-958722a.md) | every run of the checks from outside, and what each found |
 | [two-unexplained-failures](two-unexplained-failures.md) | a small jury that liars held, and a scene whose cores were full |
 | [what-checks-each-promise](what-checks-each-promise.md) | the promises beside their tests |
 | [ported-tests](ported-tests.md) | each fault test that was renamed, restaged or removed |

@@ -538,7 +538,7 @@ A model that had made none of these changes read every changed test against its 
 | `ambush.TestRenewalsWaitForReceipts` | As strict as in the old plane. Its quarter now bounds the growth of the last six epochs, since shelves drop nothing |
 | the planted bug of the jury's order | As strict. The bug is the same, and its new scene wants all twelve campaigns. The simulation that it left still runs |
 | `sim.TestOverloadedMachinesGoOnListing`, with `-short` | **Weaker.** Its rates and its bound on queues are the same, but it no longer shows that anything is refused. So the run under the race detector does not reach that code by this test. The full scene does |
-| the slice's four tests | **Weaker in two ways.** Stand-in twins list what a real home fails to. With the real provers made mute, the two short tests still fail, but by only 1 item of 2 and 1 of 4. And an item with no honest path is drawn again, which is right for the model, but is an exception to promise 1 that no document had. It is now among [the breaks](../docs/promises.md#where-they-break). No item is drawn again with today's seeds in those two |
+| the slice's four tests | **Weaker in two ways.** Stand-in twins list what a real home fails to. With the real provers made mute, the two short tests still fail, but by only 1 item of 2 and 1 of 4. And an item with no honest path to its home or twin is drawn again, though promise 1 has no such excuse. Real nodes would try the spares, which takes longer than the slice watches. No item is drawn again with today's seeds in those two |
 | `TestASliceListsDrawnClaims`, again | Stand-in twins now prove only what has no honest path to the home, which answers the first weakness above. No limit changed. **The test passes by its draw:** it failed at `09a9905a` on a holder with no honest path to the home or the twin, and this change only drew other holders. That is U240 |
 | `sim.TestARosterChangeMakesNoBurstOfWork` | The old plane's test, word for word |
 | `ambush.TestAttacksReachHonestPeers/shout`, `lead.txt`, `shelf`'s tests, `list`'s tests of what lapses, the six planted bugs that follow `Dealt`, and the tests of outages above | As strict |
