@@ -213,3 +213,4 @@ Figures are hundredths of a per cent of a core, by `contrib/bench/measure.py --p
 - **With the default epoch the tail is short.** With five-minute epochs 600 nodes scored in 1.6 s at p99, on a machine that was 76% busy. That run timed only its first minute's items, so no change of jury is in it.
   An earlier run of that length, among 48 on a shared machine, had 22 violations of `stale` from the end of its first epoch. Its disk was holding calls for up to 10 s then, and the quiet run passed that moment with a stale share of 0.02% in all.
 - **The machine is late well before it is full.** At 77% busy the median tempo was already 1.5 to 1.9. We suppose that is because every node checks the same certificate within a few ticks.
+- **With stamps, 1,000 nodes [do worse than at `546f15f5`](../docs/performance.md#on-one-machine),** though an honest one takes a tenth less. The liars take nearly two cores more, and the machine's work over a whole run rose from 2,250 core-seconds to 2,640. In the worst run nodes said that their disks were behind. We took no profile of it, and do not know the cause.
