@@ -31,7 +31,7 @@ That distance was 3,500, and its margin was thin. With 3,150 the test had 6,599 
 | In a quiet moment the pace grew to 670 a second, on lines that had saved 25. That called every number, so all holders let their batches in at once | It stays within twice what has been saved | one item late, after the change above | none; the slowest in 20 s of 40 |
 
 `TestABurstOfCampaignsIsPushedBack` then failed on five items of 32,000. Following one showed that a holder's rows took 10 to 16 s to reach its mates. The tempo had fallen though no processor was full, and had cut the budget of that honest overload to a quarter.
-Now only a full machine cuts it. The slowest item took 22.9 s from its fourth holder, and not 26.6, but the p99 rose from 18.4 to 21.2. So that test passes with little to spare.
+We tried letting only a full machine cut it. The slowest item then took 22.9 s from its fourth holder, and not 26.6, but the p99 rose from 18.4 to 21.2, and `TestABurstOfCampaignsIsOutlived` failed. So that was undone.
 
 **Refused mail is still not taken in step.** A relay puts a refused batch behind its new mail, so each batch soon mixes old numbers with new, and holders accepted single items up to 40 s apart. With no window, such an item is never listed (P12).
 Only confirming part of a batch could keep the order, and a client that knows no such answer would lose the rest. A window, which is the default, makes the order harmless.

@@ -166,8 +166,8 @@ func (p *Plane) setFloodBudget() {
 	tempo, seats := max(1, now.Tempo), float64(p.seat.Seats())
 	rate, seals := p.keptRate()/max(tempo, now.Slowdown), min(2*p.slowShare()/seats, p.relayRate()/2)/tempo
 	switch {
-	case p.manyDraw(): // That mail is owed, and lines and disks hold it back by themselves.
-		rate, seals = max(p.carriedRate(), p.slowShare())/lo.Ternary(now.Crowded, tempo, 1), math.Inf(1)
+	case p.manyDraw():
+		rate, seals = max(p.carriedRate(), p.slowShare())/tempo, math.Inf(1)
 	case now.Pressed && !now.Crowded && (p.flooded() || len(f.drawn) > 1):
 		// It fills the line or the disk, to which a slower tempo gives no relief. A thin line may bring too little to use up the budget.
 		rate /= tempo
