@@ -33,6 +33,8 @@ That distance was 3,500, and its margin was thin. With 3,150 the test had 6,599 
 `TestABurstOfCampaignsIsPushedBack` then failed on five items of 32,000. Following one showed that a holder's rows took 10 to 16 s to reach its mates. The tempo had fallen though no processor was full, and had cut the budget of that honest overload to a quarter.
 We tried letting only a full machine cut it. The slowest item then took 22.9 s from its fourth holder, and not 26.6, but the p99 rose from 18.4 to 21.2, and `TestABurstOfCampaignsIsOutlived` failed. So that was undone.
 
+`TestAllThatIsConfirmedInALastingOverloadIsListed` lost 6 campaigns of 2,783 with no window. Two holders were called at 39 s, and got to those claims after 40 s, two epochs after the rest. We first called the test wrong, and a model that had not written the change showed that the promises say otherwise. A claim is now dated by when its call reached the node, as mail already was.
+
 **Refused mail is still not taken in step.** A relay puts a refused batch behind its new mail, so each batch soon mixes old numbers with new, and holders accepted single items up to 40 s apart. With no window, such an item is never listed (P12).
 Only confirming part of a batch could keep the order, and a client that knows no such answer would lose the rest. A window, which is the default, makes the order harmless.
 

@@ -32,6 +32,7 @@ var errNoAnswer = errors.New("no answer")
 type call struct {
 	*process
 	deadline time.Duration
+	came     time.Duration // when the process began on it
 }
 
 // accept returns when the node's process takes a request.
@@ -39,10 +40,11 @@ func (n *node) accept() (call, error) {
 	if n.process == nil {
 		return call{}, play.ErrNotListening
 	}
-	c := call{n.process, n.world.now + play.RequestTimeout}
+	c := call{process: n.process, deadline: n.world.now + play.RequestTimeout}
 	if err := c.await(func() bool { return true }); err != nil {
 		return c, err
 	}
+	c.came = n.world.now
 	return c, c.spend(priceCall)
 }
 
@@ -182,9 +184,10 @@ func (c call) observe(turn []evidence.Report, results []client.Result) (held err
 	if stamps := slices.DeleteFunc(slices.Clone(turn), isClaim); len(stamps) > 1 {
 		c.machine.Expect(c.now(), stamps)
 	}
+	waited := (c.world.now - c.came).Truncate(peer.TickEvery)
 	for i, s := range turn {
 		var err error
-		if results[i].ReportEpoch, err = c.machine.Observe(c.now(), s.Item, s.Evidence); errors.Is(err, peer.ErrHeld) {
+		if results[i].ReportEpoch, err = c.machine.ObserveLate(c.now(), s.Item, s.Evidence, waited); errors.Is(err, peer.ErrHeld) {
 			held = err
 		} else if errors.Is(err, peer.ErrNoEpoch) || errors.Is(err, peer.ErrOverloaded) || errors.Is(err, peer.ErrDisk) {
 			return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -190,4 +191,31 @@ func BenchmarkARefusedObservation(b *testing.B) {
 		post(client.WaitNone)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*stamps), "ns/op")
+}
+
+// dating notes how long the sightings that it is given have waited.
+type dating struct {
+	peer.Machine
+	waits []time.Duration
+}
+
+func (d *dating) Observe(now clock.Time, item evidence.Item, proof []byte) (uint64, error) {
+	return d.ObserveLate(now, item, proof, 0)
+}
+
+func (d *dating) ObserveLate(_ clock.Time, _ evidence.Item, _ []byte, waited time.Duration) (uint64, error) {
+	d.waits = append(d.waits, waited)
+	return 1, nil
+}
+
+func TestASlowNodeDatesASightingByItsArrival(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := new(dating)
+		for _, o := range []sighting{{}, {came: time.Now()}, {came: time.Now().Add(-3 * time.Second)}} {
+			_, _ = o.giveTo(m, clock.Time{})
+		}
+		if want := []time.Duration{0, 0, 3 * time.Second}; !slices.Equal(m.waits, want) {
+			t.Errorf("they waited for %v, and not %v", m.waits, want)
+		}
+	})
 }
