@@ -22,6 +22,9 @@ import (
 // and not what waits, so that holders of the same mail stop at the same place, whoever gets receipts first.
 const fullBurst = params.MailBurst * 3 / 5
 
+// roomyShare is how many times as much new mail is light while nothing is held up.
+const roomyShare = 4
+
 type room struct {
 	// pace is how many reports a second the peer takes, or 0 if it has not lately been backed up.
 	pace float64
@@ -61,6 +64,9 @@ func (p *Peer) Screen(now clock.Time, batch []evidence.Item, waiting int) error 
 	light, heavy := news, again
 	if !p.isLight(len(news)) || shut {
 		light, heavy = nil, lacked
+	} else if p.hasRoomToSpare() && float64(len(again)) <= r.newMail.Tokens(p.now.Mono) {
+		r.newMail.Spend(p.now.Mono, float64(len(again)))
+		light, heavy = lacked, nil
 	}
 	if !r.line.join(pick(keys, heavy), !shut && !r.paused) && !free {
 		r.line.spare(pick(keys, light))
@@ -74,11 +80,16 @@ func (p *Peer) Screen(now clock.Time, batch []evidence.Item, waiting int) error 
 // wasRefused says whether an item of the batch that has just been let in is to leave after new mail.
 func (r *room) wasRefused(item evidence.Item) bool { return lo.HasKey(r.backlog, store.Key(item)) }
 
+// hasRoomToSpare says that nothing is held up. Ordinary mail must not then wait behind numbers that may never come again.
+func (p *Peer) hasRoomToSpare() bool { return !p.room.paused && !p.now.Pressed }
+
 // isLight takes the number of reports that are offered for the first time.
 func (p *Peer) isLight(news int) bool {
 	bucket, rate := &p.room.newMail, max(float64(p.counted.rules.Roster.Sizes.PlannedMail), p.room.fastest/4)
 	if p.room.overfull {
 		rate *= params.LeastPaceShare
+	} else if p.hasRoomToSpare() {
+		rate *= roomyShare
 	}
 	bucket.Resize(p.now.Mono, rate, rate*params.RelayTurn.Seconds())
 	bucket.Spend(p.now.Mono, float64(news))
@@ -189,7 +200,8 @@ func (p *Peer) isBackedUp(unsaved int) bool {
 	if p.room.overfull {
 		return true
 	}
-	if !p.now.Crowded && float64(p.plane.Unsent()) > max(plane.PageRows, p.room.savedLately) { // Its lines are the limit.
+	hasThinLines := !p.now.Crowded && p.room.fastest < params.MailPerSecond/4 // Wide ones soon send what a burst has left.
+	if hasThinLines && float64(p.plane.Unsent()) > max(plane.PageRows, p.room.savedLately) {
 		return true
 	}
 	if p.now.Crowded && p.now.Pressed && float64(unsaved) > max(p.room.savedLately, fullBurst-p.room.savedLately) { // Its prover has yet to see those.
