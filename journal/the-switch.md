@@ -26,6 +26,10 @@ We applied the patch on a branch, ran the whole CI first, and then ran the simul
 | `growth.TestSleepersOutliveTheKeptVersions` | A follower took over 6 s to show a listing. Both planes took 5.5 to 6.1 | Members tell followers of an update at once, and not with a heartbeat. A follower had the certificate after 1.3 to 1.6 s, and now with the members, after 0.4 |
 | `remember.TestABusyNodeKeepsItsLogAndWritesLater` | A timed flush passed over those who waited for one, in both planes | Any flush answers them |
 
+The work on speed then broke nine more tasks, and mending those broke two others. Several of those scenes pass by little, and two mostly by their random draws: see M240 and U240 in [the known issues](../docs/known-issues.md).
+
+**Two things are worse than with the old plane,** and we switched all the same, since they cost time and the old plane lost confirmed mail. [After a burst](overload-in-streams.md#after-a-burst-on-real-nodes-u230) nodes refuse mail for longer, in a scene outside CI that the old plane passed in one of three runs. And 1,000 nodes with stamps [no longer fit 32 cores](../docs/performance.md#on-one-machine).
+
 Three tests were weaker after the switch, and have their checks back. One of those [found a wrong answer](bugs/a-member-with-a-failed-disk-was-a-witness.md) at once.
 
 ## What running everything found
