@@ -40,7 +40,7 @@ licences() {
 		done
 }
 
-# unlink_missing turns the documents' links to files that are not packaged, such as source code, into plain text.
+# unlink_missing turns the documents' links to files that are not packaged, such as source code and the journal, into plain text.
 unlink_missing() { # FOLDER
 	find "$1" -name '*.md' -execdir perl -0pi -e 's{\[([^][]*)\]\(([^)#:]+)(#[^)]*)?\)}{-e $2 ? $& : $1}ge' {} +
 }
@@ -55,10 +55,8 @@ common() { # ROOT
 	install -m644 -t "$doc" README.md CHANGELOG.md
 	install -Dm644 -t "$doc/docs" docs/*.{md,png,json}
 	find docs/results -name '*.svg' -exec install -Dm644 -t "$doc/docs/results" {} +
-	install -Dm644 -t "$doc/journal" journal/*.md
-	for example in contrib/*/; do
-		[[ $example =~ /(debian|man|systemd)/$ ]] || cp -r --no-preserve=mode "$example" "$doc/examples"
-	done
+	cp -r --no-preserve=mode contrib/{container,dovecot,exim,prometheus,rspamd,sample,spamassassin} "$doc/examples"
+	rm "$doc/examples/container/image.sh"
 	ln -s examples "$doc/contrib"
 	unlink_missing "$doc"
 	go run ./contrib/man "$1/usr/share/man/man1"

@@ -19,7 +19,7 @@ var (
 
 func TestEveryRelativeLinkLeadsSomewhere(t *testing.T) {
 	root := os.DirFS("..")
-	for _, pattern := range []string{"*.md", "docs/*.md", "contrib/*/*.md", "journal/README.md"} {
+	for _, pattern := range []string{"*.md", "docs/*.md", "contrib/*/*.md", "journal/README.md", "journal/bugs/README.md"} {
 		pages, _ := fs.Glob(root, pattern)
 		if len(pages) == 0 {
 			t.Errorf("no page matches %s", pattern)

@@ -62,7 +62,7 @@ func TestDoctorBesideARealNode(t *testing.T) {
 	t.Parallel()
 	n := start(t, operatorsEpoch)
 	dir := n.node(0).Dir
-	n.expect(`ok +roster +peer 0 of 7(?s:.*)ok +ports.*\nok +juries.*\nok +neighbours +6 of 6.*\nok +node +current`, "doctor", "--dir", dir)
+	n.expect(`ok +roster +peer 0 of 7(?s:.*)ok +ports.*\nok +majority.*\nok +neighbours +6 of 6.*\nok +node +current`, "doctor", "--dir", dir)
 	n.each(n.Kill, 1, 2, 3)
 	n.expect(`warn +neighbours .*3 of 6(?s:.*)ok +node +current`, "doctor", "--dir", dir)
 	n.each(n.Kill, 4)

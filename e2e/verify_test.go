@@ -29,7 +29,7 @@ func TestExportedFilesAreVerifiedOffline(t *testing.T) {
 		}
 	}
 	path := filepath.Join(files, "certificate.json")
-	expect(`Scheme: +stamp(?s:.*)4 holders, counted in epoch(?s:.*)[4-7] of the 7 jurors of epoch`, false, "explain", spam.fingerprint, "--out", path)
+	expect(`Scheme: +stamp(?s:.*)4 holders, counted in epoch(?s:.*)[4-7] of the 7 members drawn to sign in epoch`, false, "explain", spam.fingerprint, "--out", path)
 	expect(`not on this node's list`, true, "explain", newMessage("letter").fingerprint)
 	certificate, err := os.ReadFile(path)
 	n.must(err)
@@ -41,7 +41,7 @@ func TestExportedFilesAreVerifiedOffline(t *testing.T) {
 	n.awaitLapse(1, spam)
 	n.must(n.Wipe(0))
 	n.awaitLapse(0, spam)
-	expect(`4 holders, counted in epoch(?s:.*)Remembered(?s:.*)[4-7] witnesses`, false, "explain", spam.fingerprint, "--out", path)
+	expect(`4 holders, counted in epoch(?s:.*)Remembered(?s:.*)[4-7] members, under roster`, false, "explain", spam.fingerprint, "--out", path)
 	memory, err := os.ReadFile(path)
 	n.must(err)
 	n.each(n.Kill, 0, 1, 2, 3, 4, 5, 6)

@@ -81,7 +81,7 @@ An authority signs only what has been agreed, so it is never bound to a roster t
 
 Wrong clocks and slow links can delay a version, and cannot fork it. A lying leader can leave out a ballot, and so put a change off until the next version. It cannot do so for good: for five rounds or so (one more than there are authorities),
 only one leader may leave out a ballot that the others have, and that is another for each version.
-If a quorum go down between steps 3 and 4, the version may [spread late](../docs/protocol-rosters.md#a-version-that-spreads-late).
+If a quorum go down between steps 3 and 4, the version may [spread late](../docs/protocol-rosters.md#when-a-version-begins).
 
 The services speak JSON over HTTP and TLS 1.3, where each end proves its Ed25519 key ([internal/authority/remote](../internal/authority/remote/hello.go)).
 A stranger can make one keep nothing: it holds one request for each invitation or peer, and dials back only for a true invitation. A connection may send 4 KiB for its handshake

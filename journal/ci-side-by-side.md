@@ -41,6 +41,13 @@ Little is to be had in the lab. In a profile of seven simulations, the peers' ow
 
 CI sets `GOGC=200`, as thirty processes run at once. Huge pages gain too little for a trick on the runtime.
 
+## The race detector on the simulations
+
+With the new counting plane CI took 18 minutes, and 82 of its 470 core-minutes were the short simulations under the race detector. A simulation has one goroutine, so the detector could find only what two simulations share.
+All the short ones now run without it. The soak's test, which plays several side by side, also runs with it.
+
+Leaving the curve libraries out of the detector took a test of the authorities from 14.6 to 9.3 s of CPU. We did not take that, since a race on a shared key or batch would show inside those libraries.
+
 ## A crash inside the race detector
 
 Twice a unit test died with `ThreadSanitizer: CHECK failed`, in `mail/scan` and in `node/remember`. We passed over the first.

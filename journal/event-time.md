@@ -1,6 +1,6 @@
 # Event time, and a prover without debts
 
-This is the proving half of the plane that `-tags streams` builds. [Its page](../docs/protocol-proving.md) has the rules.
+This is the proving half of the plane that `-tags streams` builds. [Its page](../docs/protocol-listing.md) has the rules.
 
 **The problem.** A report was true only under the version that it was filed under, and for a few epochs. So lateness needed renewals, arrears, debts and spare reports, and each gave some mail up (U3, Y40, Y41, Y90, J111).
 With claims and a window, `siege` among 1,000 listed nothing in time. Liars' shared fakes were stored, verified and proved like mail.

@@ -14,7 +14,7 @@ Each figure is one run in the simulator. It is the longest total for which a pee
 | | the short scene | the seed |
 |---|--:|---|
 | before | 11.7 s | 5.9 s |
-| only: a pressed juror that ballots outrun is a [reserve](../docs/protocol-juror.md#fairness), and a loud name is told to three mates and not nine | 14.4 s | 4.0 s, in a run that we ended early |
+| only: a pressed juror that ballots outrun is a [reserve](../docs/protocol-listing.md#fairness), and a loud name is told to three mates and not nine | 14.4 s | 4.0 s, in a run that we ended early |
 | only: a backlog yields on any link whose echoes show a queue, and wanted reports keep to a link's room | 0 | not run |
 | both | 0 | 1.5 s, but a real item was never listed |
 | and new reports go before wanted ones | not run | 0 |

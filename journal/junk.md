@@ -1,6 +1,6 @@
 # What a flood of claims may cost
 
-Under claims a liar's made-up report is true. This entry is about the plane of streams: [its rules](../docs/protocol-counting.md#floods) and [its prover's](../docs/protocol-proving.md#floods).
+Under claims a liar's made-up report is true. This entry is about the plane of streams: [its rules](../docs/protocol-counting.md#floods) and [its prover's](../docs/protocol-listing.md#fairness).
 
 ## The problem
 

@@ -4,7 +4,7 @@
 
 By our reading, each of twelve ranks proposed both kinds again every few seconds, each further twelve joined in, and as an epoch began all who were overdue went at once. Every late ballot took all paths, and then as many again.
 
-**The rules** are in [heads](../docs/heads.md#voting), and among those of [a pressed peer](../docs/core.md#when-there-is-too-much-to-do). We measured them only together.
+**The rules** are in [heads](../docs/heads.md#witnesses-and-heads), and among those of [a pressed peer](../docs/core.md#when-there-is-too-much-to-do). We measured them only together.
 
 | 130 slow peers, whose votes are lost for a minute | proposals | messages | then current after |
 |---|--:|--:|--:|

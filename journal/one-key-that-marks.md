@@ -108,7 +108,7 @@ The manual has only some of these rows. Each pair is sa, modern, in percent.
 |---|--:|--:|--:|--:|
 | recall, counting for ten minutes | 0.0, 0.7 | 0.3, 3.4 | 0.2, 1.9 | 0.3, 4.7 |
 | counting for a day | 0.1, 3.2 | 3.6, 7.6 | 1.3, 6.1 | 3.8, 7.8 |
-| **counting for a week, as [a small network](window.md) does** | **0.4, 3.9** | **8.9, 9.6** | 4.0, 6.9 | 8.8, 9.3 |
+| **counting for a week, as [a small network](../docs/window.md) does** | **0.4, 3.9** | **8.9, 9.6** | 4.0, 6.9 | 8.8, 9.3 |
 | counting for ever | 1.6, 7.1 | 24.5, 23.4 | 8.2, 13.4 | 22.1, 23.2 |
 | ham that shares a key with spam or unrelated ham | 0, 0 | 0.05, 0.08 | 0.05, 0.08 | 0.96, 1.14 |
 | still listed after one random word | 0, 0 | 97, 97 | 45, 34 | 98, 99 |

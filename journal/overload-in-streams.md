@@ -11,7 +11,7 @@ These scenes are chaotic: one of them gave 7,131 confirmed campaigns, and then 4
 
 ## Refusing mail
 
-[The specification](../docs/protocol-proving.md#refusing-mail) has the rules. The first design was one switch, and a trickle while it was off.
+[The specification](../docs/protocol-counting.md#refusing-mail) has the rules. The first design was one switch, and a trickle while it was off.
 
 | what we saw | change | after |
 |---|---|---|
@@ -51,7 +51,7 @@ The promise check's `held_back` starves 18 nodes during a burst. These are the p
 | and each saved report earns two retries; not taken | 1,183† | 3,716 | |
 
 **Both planes break that promise, and streams by far more.** The runs vary too much to show a gain from either change. We kept them since a timeline showed a rested node that refused ordinary mail behind 1,800 numbers that never came again.
-The larger cause is not mended. After the relief a holder saved 50 to 100 reports a second on cores that were half idle, since it stays pressed for ten seconds or more, and then rations its retries. On three cores the nodes listed about 130 items a second, and were stale for 25 to 35 s.
+The larger cause was [found later, at the jury](a-window-of-proofs.md). After the relief a holder saved 50 to 100 reports a second on cores that were half idle, since it stays pressed for ten seconds or more, and then rations its retries. On three cores the nodes listed about 130 items a second, and were stale for 25 to 35 s.
 
 **Refused mail is still not taken in step.** A relay puts a refused batch behind its new mail, so each batch soon mixes old numbers with new, and holders accepted single items up to 40 s apart. With no window, such an item is never listed (P12).
 Only confirming part of a batch could keep the order, and a client that knows no such answer would lose the rest. A window, which is the default, makes the order harmless.

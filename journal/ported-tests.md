@@ -544,3 +544,10 @@ A model that had made none of these changes read every changed test against its 
 | `ambush.TestAttacksReachHonestPeers/shout`, `lead.txt`, `shelf`'s tests, `list`'s tests of what lapses, the six planted bugs that follow `Dealt`, and the tests of outages above | As strict |
 | `verdict.TestWaitingMakesSoundOnlyWhileInTouch` | Three checks are gone with `AfterOutage`. The rest are the same |
 | `judge.TestWhatReportsNowMakeOfACopy`, the trap's Postfix, `browser.TestTheLiveView` | As strict. Each still wants one exact answer, and no deadline is longer |
+| `health`'s, `doctor`'s and the status page's tests, `e2e`'s of `explain` and `doctor`, and `exodus.txtar` | As strict. Each wants the same numbers, in the plainer words that operators now see |
+| The checker's rules for a healed list and a whole list | As strict. A popular entry now stands for a higher one that is only reported, as in a lookup. A reported one no longer stands for a popular one |
+| The promise check's `receipts` | It wanted the roster version of the report's own two epochs. A report that a cut held up is now saved under a later one, so any version from then until the answer passes. Every signature, the root and the majority are checked as before |
+| The promise check's `doubts` | It took a listing for held only if it was shown within a lease, or half were then out. It now also does so for one lease after half were out, if the answer has the item as remembered |
+| The slice's audit of tallies | It asks about the last epoch in which none of the item's reports has expired, and wants those that are dated by then. A run within two epochs is judged as before, and a longer one could not pass |
+| `mailbox.FuzzSplit` | As strict for plain files, and weaker for packed ones. Only a file with a UTF-16 mark may give more bytes than it has, and half as many more at most. A compressed one, or an archive, may also be refused, and must only cause no panic |
+| The mail test of a clearing under faults | It failed once in CI with no answer to judge. A copy had the newsletter listed again just before a watch of 5 s, so by the milter's log all of that fell within the lease. We first made the watch longer, and a model that had not written that showed it to be weaker. The watch is as it was, and the test now waits for that listing at every honest node first |

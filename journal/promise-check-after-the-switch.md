@@ -13,7 +13,7 @@ The first runs shared four full cores with simulations. **That can explain a lat
 |---|---|
 | **A wrong denial.** Five of seven members ran on spare machines, and then on their first ones again. Their memos showed their old logs whole, so they denied a listing that a sixth had shown: 283 times in 20 s. The old plane said only `stale` | [The rule is taken back](an-ordinary-outage.md) |
 | **Tallies were stale for good** in two committees of three, after seven hand-overs with faults. All nodes said that they were ready | Its author found that a committee could release before slower ones had inherited, and mended that. See below |
-| After a wipe or a power cut, four campaigns got a further entry with a count of 4, for up to 32 holders. It showed once the right entry had expired. By reading, a prover that lacks the list makes a first proof, and the others see the earlier count and add nothing | Open, as U231 |
+| After a wipe or a power cut, four campaigns got a further entry with a count of 4, for up to 32 holders. It showed once the right entry had expired. By reading, a prover that lacks the list makes a first proof, and the others see the earlier count and add nothing | [Fixed](bugs/a-low-count-outlasted-the-right-one.md), as U231. That reading was wrong |
 | Four tests had been deleted by mistake | [They are back](ported-tests.md#a-second-reading-of-the-switch-and-of-all-up-to-09a9905a) |
 
 ## Runs on the way
@@ -52,9 +52,11 @@ These ran at 005850f4, on eight cores. Midway the machine's disk hung several ti
 | `hung_handover`, 36 nodes | Stopped. Tallies were back 83 s after the disks | | | | |
 | `committees`, 36 nodes | Stopped. Tallies were back 7 and 9 s after the first two wipes | | | | |
 
-**So the mend of the stale tallies is not confirmed on real processes.** Run `handovers --nodes 36` on a quiet machine first.
+**So the mend of the stale tallies is not confirmed on real processes.** [A later run](bugs/an-unfinished-hand-over-left-tallies-stale.md) found a second cause.
 
-The missing holder was one of the five, and its report was saved just before they went back. So probably no disk had it any more, and nothing showed that, as in P5. That was not traced.
+The missing holder was one of the five, and its report was saved just before they went back. That was U233, and it is P5. We played the scene again, had one report saved before the sixth member was cut off and one after, and searched the disks for their fingerprints.
+After the fail-back the first was on the sixth's disk alone, and was tallied. The second was on no disk, and its tally was empty and not stale. The first machines had been stopped cleanly, so nothing on them showed the time on the spares.
+Only the sixth could tell that the five had once had more, by its cursors. One liar could say the same, and make all tallies stale. `TestSignersThatAllFailBackSignNoLowCount` has the scene.
 
 ## After a burst
 

@@ -127,7 +127,7 @@ In `anyhow`, three items were listed or recounted within 6 s. But for the next 2
 In `juries`, up to 46 of the 48 nodes answered late at once, and eight that restarted took 8 to 11 s to be current. Two hot items were recounted only after 15 s, once the killed half of a jury was back; that wait was not traced.
 
 Run 29's 48 cases are all the tallies of epoch 6. Version 2 governed it, but twelve members of version 1's home signed them, and `majority` wants the version that governs.
-Their count of 0 was right: every node was down from epoch 4 until 0.3 s into epoch 7. A node counts an epoch under the old version if only that has an update of it, as when [a version spreads late](../docs/protocol-rosters.md#a-version-that-spreads-late), and asks both versions' committees.
+Their count of 0 was right: every node was down from epoch 4 until 0.3 s into epoch 7. A node counts an epoch under the old version if only that has an update of it, as when [a version spreads late](../docs/protocol-rosters.md#when-a-version-begins), and asks both versions' committees.
 So the likely cause is that, after the restart, only the old jury finished an update of epoch 6. That is by reading; the logs were not kept. The rule is unchanged, and **may break so again.**
 In trial 30, four lookups took 4.0 s as 24 nodes started at once, while the clients were up to 1.8 s late.
 

@@ -21,13 +21,13 @@ Each link leads to the exact conditions. A name with no folder is a rule of [the
 | A restart [costs seconds](../docs/heads.md#sound-nodes). Among up to 1,024 members, so does a power cut after which all come back | `available` |
 | A member [notices a restored copy](../docs/heads.md#sound-nodes) of its log, and then signs no tally on the word of mates that may be copies too | `signed` |
 | A node that was away, or lost its disk, [remembers every listing](../docs/heads.md#past-listings) that a head covered, or says `memory_unread`. No member can plant or hide one | `recalled`, `remembered` |
-| Once over a third of the members [ask to clear a message](../docs/clearing.md), or a quorum of the authorities, within seconds no member or follower scores it, whatever restarts, wipes, pauses and cuts came between | `cleared`; `e2e/mail` |
+| Once over a third of the members [ask to clear a message](../docs/mistakes.md#clearing-a-wrong-listing), or a quorum of the authorities, within seconds no member or follower scores it, whatever restarts, wipes, pauses and cuts came between | `cleared`; `e2e/mail` |
 | A third of the members clear nothing, and no request can be replayed. A cleared item's status and count stay true | `uncleared`, `status`, `count` |
 | Mail that [the network cannot carry](../docs/core.md#when-there-is-too-much-to-do) waits in its holder's log, through a crash too. The node warns of it, and the backlog ends by itself | `durable`, `warns`, `drains` |
 | A third of liars cannot slow a peer that keeps up, whatever pace they name or keep | `saves`, `listed` |
 | Earlier listings keep their status when [the policy changes](../docs/roster.md#changing-the-policy) | `stays` |
 | A member that other members can reach is not [dropped for absence](../docs/roster.md#absence) | `internal/authority` |
-| [The last release's folders](../CHANGELOG.md#upgrade-steps) open as they are: no listing, saved report or memory is lost, no epoch goes back, and its certificates still verify. A network of both releases gives no wrong answer | every rule, in the scenes `upgrade` and `slow_upgrade`; `e2e/upgrade` |
+| [The last release's folders](../CHANGELOG.md) open as they are: no listing, saved report or memory is lost, no epoch goes back, and its certificates still verify. A network of both releases gives no wrong answer | every rule, in the scenes `upgrade` and `slow_upgrade`; `e2e/upgrade` |
 
 ### 6. Promised, but not judged in every run
 

@@ -187,7 +187,7 @@ The borrowed machines took 124 core-hours in all.
 
 ## The third table
 
-This is one machine of 32 cores, after streams had become the only plane, and after a round of savings in the plane, the jury and [the ticks](naps.md). [The manual](../docs/performance.md#time-to-score) has the times of every workload.
+This is one machine of 32 cores, after streams had become the only plane, and after a round of savings in the plane, the jury and [the ticks](naps.md). [The next section](#each-workload-once) has the times of every workload.
 Figures are hundredths of a per cent of a core, by `contrib/bench/measure.py --profile ROLE:purposes`, with the kernel. Each half is of `siege` with the settings of `init`, at the largest size that held. The runs are on different seeds, and each column is one run.
 
 | purpose | 600 at `0e84d49d`: ordinary | juror | liar | 700 at `09a9905a`: ordinary | juror | liar |
@@ -213,4 +213,22 @@ Figures are hundredths of a per cent of a core, by `contrib/bench/measure.py --p
 - **With the default epoch the tail is short.** With five-minute epochs 600 nodes scored in 1.6 s at p99, on a machine that was 76% busy. That run timed only its first minute's items, so no change of jury is in it.
   An earlier run of that length, among 48 on a shared machine, had 22 violations of `stale` from the end of its first epoch. Its disk was holding calls for up to 10 s then, and the quiet run passed that moment with a stale share of 0.02% in all.
 - **The machine is late well before it is full.** At 77% busy the median tempo was already 1.5 to 1.9. We suppose that is because every node checks the same certificate within a few ticks.
-- **With stamps, 1,000 nodes [do worse than at `546f15f5`](../docs/performance.md#on-one-machine),** though an honest one takes a tenth less. The liars take nearly two cores more, and the machine's work over a whole run rose from 2,250 core-seconds to 2,640. In the worst run nodes said that their disks were behind. We took no profile of it, and do not know the cause.
+- **With stamps, 1,000 nodes [do worse than at `546f15f5`](a-full-machine.md),** though an honest one takes a tenth less. The liars take nearly two cores more, and the machine's work over a whole run rose from 2,250 core-seconds to 2,640. In the worst run nodes said that their disks were behind. We took no profile of it, and do not know the cause.
+
+## Each workload, once
+
+Each row is one run of `09a9905a`, with the settings of `init`, on one machine of 32 cores. Epochs last 20 s unless the row says otherwise.
+
+| workload | nodes | time to score: p50, p99 (s) | target, p99 (s) | time to flag, p99 (s) | `saved`, p99 (s) | CPU (%) | kB/s in | machine busy (%) | violations |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| `siege --epoch 5m` | 600 | 1.0, 1.6 | 2 | 18.3 | 9.7 | 4.4 | 336 | 76 | none |
+| `siege` | 700 | 2.2, **5.7** | 2 | 15.0 | 23.7 | 4.2 | 318 | 84 | none |
+| `siege` | 850 | 8.8, **42** | 2 | 50 | 27.8 | 3.7 | 312 | 90 | **700 of 4,210 items late, 127 `count`, 101 `stale`** |
+| `siege` | 1,000 | | 2 | | 33.6 | 3.3 | 253 | 97 | **every item late, every node `stale`** |
+| `siege --fakes 500` | 600 | | 4 | | 28.1 | 5.7 | 513 | 96 | **every item late, every node `stale`** |
+| `peak` | 600 | 3.0, **5.2** | 4 | 15.4 | 27.0 | 4.6 | 353 | 81 | none |
+| `rosters --epochs 4` | 500 | 1.3, **21** | 4 | 33 | 23.6 | 4.9 | 296 | 77 | **3,672 of 5,885 items late, 348 `stale`** |
+| `hostile --epochs 3` | 600 | | 4 | | | | | | **the run had not ended after 200 s** |
+
+The targets are for 1,000 nodes, so **every one is missed.** No run that ended listed an item falsely. Only the run of 700 had the audit of promise 3.
+The run with five-minute epochs was stopped after 6 minutes. So its times are of the 1,886 items that became popular in about its first minute, and it left 20,771 later ones unjudged.

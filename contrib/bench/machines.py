@@ -14,22 +14,26 @@ import argparse
 import functools
 import http.server
 import json
+import re
 import shutil
 import subprocess
 import sys
 import tarfile
+import threading
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+import gauges
+
 TALLYLAB = Path(__file__).resolve().parents[2] / "bin" / "tallylab"
 SITES = 3
 PORT = 9997
 ARCHIVE = "histories.tar"
 # The lab says this when it knows how soon the trace begins.
-READY = "ready, "
+READY = r"ready, (-?[\d.]+) s"
 
 
 @dataclass(frozen=True)
@@ -51,9 +55,11 @@ class Run:
 INIT = "--scheme claim --window 1h --trust default --fakes 33"
 RUNS = {
     "calm": Run(f"siege --nodes 1000 --epochs 3 {INIT}"),
-    "failures": Run(f"sites --nodes 1000 {INIT}", (Outage(1, 25, 35), Outage(2, 65, 75), Outage(4, 65, 75, wiped=True))),
-    "large": Run("siege --nodes 10000 --epochs 3 --fakes 33"),
-    "large-outage": Run("siege --nodes 10000 --epochs 3 --fakes 33", (Outage(1, 25, 35),)),
+    "failures": Run(f"sites --nodes 1000 {INIT}", (Outage(1, 25, 55), Outage(2, 65, 95), Outage(4, 65, 95, wiped=True))),
+    "stamps": Run("siege --nodes 1000 --epochs 3 --fakes 33"),
+    "large": Run("siege --nodes 3600 --epochs 3 --fakes 33"),
+    "large-outage": Run("siege --nodes 3600 --epochs 3 --fakes 33", tuple(Outage(machine, 25, 55) for machine in range(1, 6))),
+    "large-claims": Run(f"siege --nodes 3000 --epochs 3 {INIT}"),
 }
 
 
@@ -74,14 +80,25 @@ def share(options: argparse.Namespace) -> int:
     resumes = (options.out / f"history-{options.index}").exists()
     if resumes and any(o.wiped and o.machine == options.index for o in RUNS[options.run].outages):
         shutil.rmtree(options.dir, ignore_errors=True)
-    play = [TALLYLAB, "run", "-", "--hosts", options.hosts, "--host-index", str(options.index), "--dir", options.dir, "--out", options.out]
-    with subprocess.Popen([*trace_command(options), "--share", f"{options.index}/{len(hosts)}"], stdout=subprocess.PIPE) as trace:
-        code = subprocess.run([*play, "--timed", *["--resume"] * resumes], stdin=trace.stdout).returncode
+    trace = options.out / "trace"
+    if not resumes:  # It takes 20 s to make, which would lengthen each outage.
+        options.out.mkdir(parents=True, exist_ok=True)
+        with trace.open("w") as lines:
+            subprocess.run([*trace_command(options), "--share", f"{options.index}/{len(hosts)}"], stdout=lines, check=True)
+    play = [TALLYLAB, "run", trace, "--hosts", options.hosts, "--host-index", str(options.index), "--dir", options.dir, "--out", options.out]
+    with subprocess.Popen([*play, "--timed", *["--resume"] * resumes], stderr=subprocess.PIPE, text=True) as lab:
+        assert lab.stderr
+        for line in lab.stderr:
+            print(line, end="", flush=True)
+            if ready := re.search(READY, line):
+                notes = options.out / f"gauges-{options.index}"
+                threading.Thread(target=gauges.record, args=(lab.pid, options.index, float(ready[1]), notes), daemon=True).start()
+    code = lab.returncode
     served = options.out / "served"
     served.mkdir(parents=True, exist_ok=True)
     with tarfile.open(served / ARCHIVE, "w") as archive:
-        for history in options.out.glob("history-*"):
-            archive.add(history, history.name)
+        for record in [*options.out.glob("history-*"), *options.out.glob("gauges-*")]:
+            archive.add(record, record.name)
     print(f"the lab's exit code was {code}; serving the histories", flush=True)
     files = functools.partial(http.server.SimpleHTTPRequestHandler, directory=served)
     http.server.HTTPServer((hosts[options.index], PORT), files).serve_forever()
@@ -113,6 +130,8 @@ def judge(options: argparse.Namespace) -> int:
     histories = sorted(options.out.glob("history-*"))
     with subprocess.Popen(trace_command(options), stdout=subprocess.PIPE) as trace:
         code = subprocess.run([TALLYLAB, "check", *histories, "--trace", "-"], stdin=trace.stdout).returncode
+    gauges.describe(sorted(options.out.glob("gauges-*")))
+    sys.stdout.flush()
     subprocess.run([TALLYLAB, "time", *histories])
     return code
 

@@ -16,8 +16,6 @@ import subprocess
 import sys
 import tempfile
 import time
-import tomllib
-import urllib.request
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -26,6 +24,7 @@ from statistics import median
 from typing import Any
 
 import stacks
+from timeline import Timeline, command_of, cpu_seconds, status_of
 
 OWN_BIN = Path(__file__).resolve().parents[2] / "bin"
 ROLES = ("ordinary", "juror", "liar", "lab")
@@ -46,11 +45,6 @@ class Reading:
     peers: int = 1
 
 
-def cpu_seconds(pid: int) -> float:
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-
 def parent(process: Path) -> int:
     try:
         return int((process / "stat").read_text().rpartition(")")[2].split()[1])
@@ -61,12 +55,10 @@ def parent(process: Path) -> int:
 def read_node(pid: int) -> Reading | None:
     """Returns None for a node that is down, or has no answer."""
     try:
-        command = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+        command = command_of(pid)
         if "liars" in command:
             return Reading("liar", time.monotonic(), cpu_seconds(pid), {}, {}, sum(map(str.isdigit, command)))
-        api = tomllib.loads(Path(command[command.index("--dir") + 1], "node.toml").read_text())["api"]
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{api}/v1/status", timeout=3) as answer:
-            status = json.load(answer)
+        status = status_of(command)
         status["counters"]["shelved"] = sum(queue["bytes"] for queue in status["queues"] if queue["name"] == "shelves")
         return Reading("liar" if "liar" in command else "ordinary", time.monotonic(), cpu_seconds(pid), status["counters"], status)
     except (OSError, ValueError, KeyError):
@@ -162,7 +154,7 @@ def play(options: argparse.Namespace, folder: Path) -> int:
         header = json.loads(lines.readline())
     before: dict[int, Reading] = {}
     after: dict[int, Reading] = {}
-    said = []
+    said, timeline = [], None
     command = [tallylab, "run", trace, "--dir", folder / "nodes", "--out", folder / "out", *["--timed"] * options.timed]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as lab:
         assert lab.stdout
@@ -172,7 +164,12 @@ def play(options: argparse.Namespace, folder: Path) -> int:
             said.append(line.strip())
             if ready := re.search(r"ready, ([\d.]+) s before", line):
                 ends = time.monotonic() + float(ready[1]) + header["epochs"] * header["epoch"]
+                if options.timeline:
+                    timeline = Timeline(lab.pid, ends - header["epochs"] * header["epoch"])
+                    timeline.start()
                 before, after = watch(lab.pid, ends - header["epoch"], ends, samples if options.profile else None)
+                if options.costs_only:
+                    lab.send_signal(signal.SIGINT)
             if options.no_audit and line.endswith("auditing\n"):
                 lab.send_signal(signal.SIGINT)
     if options.verbose:
@@ -185,6 +182,8 @@ def play(options: argparse.Namespace, folder: Path) -> int:
     if len(before) > 1 and len(after) > 1:
         print(describe_roles(before, after))
         print(f"as the epoch began: {describe_strain(before)}; as it ended: {describe_strain(after)}")
+    if timeline:
+        print("\n".join(timeline.rows))
     if options.timed:
         print(subprocess.run([tallylab, "time", folder / "out" / "history"], stdout=subprocess.PIPE, text=True).stdout)
     if options.kinds and after:
@@ -194,13 +193,15 @@ def play(options: argparse.Namespace, folder: Path) -> int:
         profile.processes["liar"] = rates(before, after, "liar")[0]
         for wanted in options.profile:
             print(profile.describe(*wanted.split(":")))
-    return 0 if options.no_audit and summaries else lab.returncode
+    return 0 if (options.no_audit or options.costs_only) and summaries else lab.returncode
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--bin", type=Path, default=OWN_BIN, help="the folder with another commit's programs, which then play this one's trace")
     parser.add_argument("--no-audit", action="store_true", help="stop before the audit; promise 3 is then unchecked, and the exit code judges nothing")
+    parser.add_argument("--costs-only", action="store_true", help="stop when the mail ends; the times then leave the slowest items out")
+    parser.add_argument("--timeline", action="store_true", help="show who had the cores, and how the nodes fared, every few seconds")
     parser.add_argument("--kinds", action="store_true", help="show the bytes that honest peers receive, by kind of message")
     parser.add_argument("--timed", action="store_true", help="show where the time went, as `tallylab time` does")
     parser.add_argument("--verbose", action="store_true", help="show all that the lab prints")

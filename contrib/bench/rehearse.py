@@ -59,7 +59,7 @@ class Machine:
 
 def await_zero(first: Machine) -> float:
     """Returns when the trace begins."""
-    while not (ready := re.search(machines.READY + r"([\d.]+) s", first.log())):
+    while not (ready := re.search(machines.READY, first.log())):
         if "exit code" in first.log() or first.share and first.share.poll() is not None:
             sys.exit(first.log())
         time.sleep(0.1)

@@ -77,7 +77,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: No committee gives this node receipts. Run tallyfold doctor.
+          summary: The network is not saving this node's reports. Run tallyfold doctor.
 
       - alert: TallyfoldRestarting
         expr: changes(process_start_time_seconds{job="tallyfold"}[30m]) > 3

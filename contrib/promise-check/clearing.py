@@ -1,4 +1,4 @@
-"""What docs/clearing.md promises: operators who clear and undo, the rules, their planted lies, and scenes."""
+"""What docs/mistakes.md promises: operators who clear and undo, the rules, their planted lies, and scenes."""
 
 from asyncio import gather, sleep
 from random import Random

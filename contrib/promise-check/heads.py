@@ -29,7 +29,7 @@ def past_numbers(body: bytes, count: int) -> bytes:
 
 
 def names(head: bytes) -> list[str]:
-    """The digests in a head's body: docs/heads.md, Messages."""
+    """The digests in a head's body: docs/formats.md, Messages of heads."""
     found, rest = [], past_numbers(head, 3)
     summaries, rest = rest[0], rest[1:]
     for _ in range(summaries):

@@ -83,3 +83,18 @@ def wiped_handover(s: Stage) -> None:
         s.net.send(signal.SIGCONT, *nodes)
     s.mail.recover(150)
     s.net.say(f"version {s.version()}")
+
+
+@scene
+def former_committee(s: Stage) -> None:
+    """A third lose their disks as a version begins. They include most of one committee of the version before."""
+    s.restart_authorities("1s")
+    straddle(s)
+    committee = sorted(s.mail.record.node_of[peer] for peer in s.net.call(0, f"/v1/items/{1:040}/tally")[1]["committee"])
+    straddle(s)
+    most, others = committee[:len(committee) // 2 + 1], [n for n in s.net.nodes if n not in committee]
+    s.wipe(sorted((most + others)[:len(s.net.nodes) // 3]))
+    s.restart_authorities("24h")
+    s.wait(4)
+    s.net.say(f"version {s.version()}")
+    s.mail.recover(60)

@@ -12,7 +12,6 @@ NETWORKS = [(1_000, 21, 210, 1, 1, 66), (400_000, 40, 360, 8, 3, 102)]
 NARROW = {1_000: 105, 400_000: 0}  # the jurors of a narrow part, by peers
 FIRST_PROPOSERS = 12
 FALLBACKS = 5
-DETOURS = 2
 
 
 def at_least(k, drawn, marked, n):
@@ -75,17 +74,12 @@ def no_path(size, n, gone):
     return ways / comb(n, gone)
 
 
-def stranded(size, n, hops, detours):
-    """The chance that liars hold a home, and are on every way from one holder to its honest members.
+def stranded(size, n, hops):
+    """The chance that liars hold a home, and are on every path from one holder to its honest members.
 
-    A path has `hops` peers between its ends, and a detour one more. Each is taken to lie independently.
-    Ways that have several hops are taken to share all but their first and last. Short cuts to neighbours are left out.
+    A path has `hops` peers between its ends. Each is taken to lie independently. The twin, and short cuts to neighbours, are left out.
     """
-    honest = 2 / 3
-    if hops == 1:
-        cut_off = (1 - honest) * (1 - honest**2) ** detours
-    else:
-        cut_off = 1 - honest ** (hops - 2) * (1 - (1 - honest**2) * (1 - honest**3) ** detours)
+    cut_off = 1 - (2 / 3) ** hops
     exactly = lambda liars: at_least(liars, size, n // 3, n) - at_least(liars + 1, size, n // 3, n)
     return sum(exactly(liars) * cut_off ** (size - liars) for liars in range(size // 2 + 1, size + 1))
 
@@ -132,9 +126,8 @@ for n, committee, jury, juries, hops, neighbours in NETWORKS:
         show("no path from a holder's committee to a home works", chance, some(chance, comb(committees, 2)))
     else:
         show("no path from a holder's committee to a home works", (1 - (1 - absent(n) / n) ** (hops + 1)) ** committee)
-    for detours in range(DETOURS + 2):
-        chance = stranded(committee, n, hops, detours)
-        show(f"a holder is stranded from a home, with {detours} detours", chance, some(chance, (n - n // 3) * (committees - 1)))
+    chance = stranded(committee, n, hops)
+    show("a holder is stranded from a home", chance, some(chance, (n - n // 3) * (committees - 1)))
     show("a peer hears under half of its neighbours", at_least(neighbours // 2 + 1, neighbours, absent(n), n))
 
     spans = [("an epoch", 1), ("a day", 288), ("a week", 7 * 288), ("a year", EPOCHS_A_YEAR)]

@@ -126,7 +126,7 @@ func searchByKeyboard(b tab, item string) {
 	b.press(kb.Tab + strings.ToUpper(item[21:33]))
 	b.see("#matches", "^1 found")
 	b.press(kb.Tab + kb.Tab + kb.Enter) // Past the choice of evidence.
-	b.see("#why", `(?s)`+item+`.*4 holders in epoch.*over a third of the members.*[4-7] of the 7 jurors`)
+	b.see("#why", `(?s)`+item+`.*4 holders in epoch.*over a third of the members.*[4-7] of the 7 members drawn to sign`)
 	b.await(`fetch(document.querySelector("#why-download").href).then((r) => r.text())`, item+`.*"voters"`)
 	b.look("reason")
 	b.press(kb.Escape)
@@ -171,7 +171,7 @@ func TestSearchAmong50000Items(t *testing.T) {
 	b.see("#items", "^"+fingerprint(items-1))
 	b.count("#items tr", 1)
 	b.click("#items button")
-	b.see("#why-jury", "of the 3 jurors")
+	b.see("#why-jury", "of the 3 members drawn to sign")
 }
 
 func TestTheStatusPageBehindAToken(t *testing.T) {
@@ -194,5 +194,5 @@ func TestTheStatusPageBehindAToken(t *testing.T) {
 	n.deliver(2, "stamp", 1, 1)
 	b.see("#matches", "^1 listed")
 	b.click("#items button")
-	b.see("#why-jury", "of the 5 jurors")
+	b.see("#why-jury", "of the 5 members drawn to sign")
 }

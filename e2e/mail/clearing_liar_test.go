@@ -2,7 +2,7 @@
 
 package mail
 
-// This file is a member that lies about pleas. It writes its frames from docs/protocol-clearing.md, not with the node's code.
+// This file is a member that lies about pleas. It writes its frames from docs/formats.md, not with the node's code.
 
 import (
 	"crypto/rand"

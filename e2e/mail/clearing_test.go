@@ -78,6 +78,11 @@ func testClearingUnderFaults(t *testing.T, h trace.Header) {
 	n.awaitStatus(4, "claim", key, client.NotPopular) // It would now be remembered.
 	r.expect("reader", parishNews, `delivered \[cleared;`)
 	n.dig(4, "status: NXDOMAIN", key, "A")
+	if h.Window > 0 { // That copy has it listed again. Until the lease ends, lookups are stale, and the next watch would judge none.
+		for i := range 5 {
+			n.awaitStatus(i, "claim", key, client.Popular)
+		}
+	}
 	stop()
 
 	old, err := os.ReadFile(filepath.Join(n.nodeDir(0), "plea.v1"))

@@ -64,7 +64,7 @@ func TestConnectMakesTheSettingsOfTheGuide(t *testing.T) {
 	if t.Log("\n" + fresh.connect("--dry-run")); fresh.settings() != before {
 		t.Error("a dry run has changed the settings")
 	}
-	expectAll(t, fresh.connect(), `Postfix reaches the milter, and that its node`, `queued as \w+`)
+	expectAll(t, fresh.connect(), `Postfix reaches the milter, and the milter reaches its node`, `queued as \w+`)
 	expectAll(t, fresh.collect(1)[0], `X-Tallyfold: not_popular`, `Subject: Tallyfold is connected`)
 	for _, name := range strings.Fields("header_checks mime_header_checks nested_header_checks requeued_header_checks smtp_header_checks lmtp_header_checks") {
 		if got, want := fresh.postconf("-x", name), byHand.postconf("-x", name); got != want {
@@ -181,7 +181,7 @@ func TestDoctorFindsEachBreakInThePathOfMail(t *testing.T) {
 	diagnose("FAIL  postfix     its smtpd_milters lack Tallyfold")
 	r.connect()
 	r.collect(1)
-	diagnose("ok    postfix     mail at " + r.smtp + " reaches the milter, and that its node")
+	diagnose("ok    postfix     mail at " + r.smtp + " reaches the milter, and the milter reaches its node")
 	r.postconf("-e", "header_checks =")
 	diagnose("warn  postfix     mail reaches the node, but these settings are missing: header_checks")
 	r.milter.stop()

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 var storages = map[string]string{
@@ -23,23 +25,27 @@ type sweptSite struct {
 	site *loneSite
 }
 
-// inEachStorage gives each user a home of their own, but for "alias", who has the first one's.
+// startSweptSite gives each user a home of their own, but for "alias", who has the first one's.
+func startSweptSite(t *testing.T, location string, users []string) sweptSite {
+	site, homes, lines := setUpAlone(t), openDir(t), ""
+	for i, name := range users {
+		home := fmt.Sprint(homes, "/", i)
+		must(t, errors.Join(os.Mkdir(home, 0o755), os.Chown(home, 65534, 65534)))
+		if name == "alias" {
+			home = homes + "/0"
+		}
+		lines += name + "::65534:65534::" + home + "\n"
+	}
+	r := site.host("mx", relayOptions{})
+	return sweptSite{startStoreOf(t, r, site.dir, site.scan, location, lines), site}
+}
+
 func inEachStorage(t *testing.T, users []string, test func(t *testing.T, s sweptSite)) {
 	t.Parallel()
 	for storage, location := range storages {
 		t.Run(storage, func(t *testing.T) {
 			t.Parallel()
-			site, homes, lines := setUpAlone(t), openDir(t), ""
-			for i, name := range users {
-				home := fmt.Sprint(homes, "/", i)
-				must(t, errors.Join(os.Mkdir(home, 0o755), os.Chown(home, 65534, 65534)))
-				if name == "alias" {
-					home = homes + "/0"
-				}
-				lines += name + "::65534:65534::" + home + "\n"
-			}
-			r := site.host("mx", relayOptions{})
-			test(t, sweptSite{startStoreOf(t, r, site.dir, site.scan, location, lines), site})
+			test(t, startSweptSite(t, location, users))
 		})
 	}
 }
@@ -93,6 +99,33 @@ func TestASweepLeavesWhatItsReaderHasMoved(t *testing.T) {
 		s.site.tallyfold(spam, "report", "--spam")
 		s.sweep(1, chosen)
 	})
+}
+
+// Some mail programs move a message by appending it and deleting the first copy, which drops its keywords.
+func TestASweepLeavesWhatItsReaderHasAppended(t *testing.T) {
+	inEachStorage(t, []string{"ada"}, func(t *testing.T, s sweptSite) {
+		spam := letter("cheap.example", 0, pitch)
+		message := s.scanned("spam", spam)
+		s.doveadm(message, "save", "-u", "ada")
+		s.site.tallyfold(spam, "report", "--spam")
+		s.sweep(1, "ada/Junk/spam")
+		s.do("ada", fmt.Sprintf("APPEND INBOX {%d+}\r\n%s", len(message), message), "SELECT Junk", `STORE * +FLAGS \Deleted`, "EXPUNGE")
+		s.sweep(0, "ada/INBOX/spam")
+	})
+}
+
+func TestASweepLeavesWhatItsReaderHasFetchedThoughDovecotHasNoRecipe(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "U250", `ada/Junk/spam`) {
+		return
+	}
+	s := startSweptSite(t, storages["maildir"], []string{"ada"})
+	spam := letter("cheap.example", 0, pitch)
+	s.doveadm("", "mailbox", "create", "-u", "ada", "Junk")
+	s.doveadm(s.scanned("spam", spam), "save", "-u", "ada", "-m", "Junk")
+	s.doveadm("", "move", "-u", "ada", "INBOX", "mailbox", "Junk", "all") // That runs no Sieve script.
+	s.site.tallyfold(spam, "report", "--spam")
+	s.sweep(0, "ada/INBOX/spam")
 }
 
 func TestASweepTakesOddNamesAndOddMail(t *testing.T) {

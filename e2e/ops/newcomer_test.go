@@ -17,6 +17,8 @@ func checkNewcomer(t *testing.T, dist string) {
 	const afterwards = `
 		until grep -s -A 9 '^X-Tallyfold: spam' /var/mail/root; do sleep 0.1; [ $SECONDS -lt 100 ]; done
 		sudo tallyfold setup --alone
+		tallyfold allow spoofable-sender helpdesk@sample.invalid
+		tallyfold send /usr/share/doc/tallyfold/contrib/sample/phish.eml && exit 1
 		sudo tallyfold connect rspamd
 		sudo tallyfold doctor
 		kill $(cat /run/tallyfold-milter.pid); sleep 1
@@ -24,12 +26,15 @@ func checkNewcomer(t *testing.T, dist string) {
 		sudo tallyfold connect postfix --undo
 		sudo tallyfold doctor && exit 1
 		sudo tallyfold connect rspamd --undo
-		sudo postfix check`
+		sudo postfix check
+		sudo mkdir /var/lib/tallyfold/authority
+		sudo dpkg --purge tallyfold`
 	script := strings.Replace(commands, "./dist", dist, 1) + strings.ReplaceAll(afterwards, "\t", "")
 	output := run(t, "", "unshare", "--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", "bash", "testdata/newcomer.sh", t.TempDir(), script)
 	for _, want := range []string{
 		`Postfix reaches the milter`, `Score: +4, as spam`, `X-Tallyfold: spam; score=4; evidence=local`, `Rspamd has scored a test message`,
 		`ok +postfix`, `ok +rspamd`, `FAIL +postfix .*passes unchecked`, `FAIL +rspamd .*does not use the milter`,
+		`keeps none of mail that is allowed`, `Keeping /var/lib/tallyfold/node,`, `Keeping /var/lib/tallyfold/authority,`, `Keeping /var/lib/tallyfold-milter,`,
 	} {
 		if !regexp.MustCompile(want).MatchString(output) {
 			t.Errorf("want %q", want)

@@ -64,6 +64,11 @@ func TestThePackage(t *testing.T) {
 		}
 	})
 	t.Run("the documents have no dead links", func(t *testing.T) { checkLinks(t, filepath.Join(root, "usr/share/doc/tallyfold")) })
+	t.Run("it has nothing that only developers need", func(t *testing.T) {
+		if found := run(t, "", "find", root, "-name", "journal", "-o", "-name", "*.py", "-o", "-name", "*.go"); found != "" {
+			t.Errorf("it has %s", found)
+		}
+	})
 	t.Run("the image runs by itself", func(t *testing.T) { checkImage(t, filepath.Join(out, name+".oci.tar")) })
 	t.Run("the scripts parse", func(t *testing.T) {
 		run(t, "", "bash", "-n", filepath.Join(root, "usr/share/bash-completion/completions/tallyfold"))
@@ -99,8 +104,8 @@ func TestNoRestartLosesTheMemosInSharedMemory(t *testing.T) {
 
 func checkLinks(t *testing.T, doc string) {
 	link := regexp.MustCompile(`\]\(([^)#:]+)[)#]`)
-	documents, _ := filepath.Glob(filepath.Join(doc, "[dj]*/*.md"))
-	for _, path := range append(documents, filepath.Join(doc, "README.md")) {
+	documents, _ := filepath.Glob(filepath.Join(doc, "docs/*.md"))
+	for _, path := range append(documents, filepath.Join(doc, "README.md"), filepath.Join(doc, "CHANGELOG.md")) {
 		for _, match := range link.FindAllStringSubmatch(read(t, path), -1) {
 			if _, err := os.Stat(filepath.Join(filepath.Dir(path), match[1])); err != nil {
 				t.Errorf("%s: %v", path, err)

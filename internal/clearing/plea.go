@@ -4,7 +4,7 @@
 // so nothing can be replayed, and a signer can fill only its own place. A key is cleared while more members
 // than may lie ask for it, or a quorum of the authorities. So one honest signer always does.
 //
-// The package has no sockets, disks, clocks or goroutines. docs/protocol-clearing.md gives its formats and limits.
+// The package has no sockets, disks, clocks or goroutines. docs/formats.md gives its formats and limits.
 package clearing
 
 import (

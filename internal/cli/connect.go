@@ -150,7 +150,7 @@ func (o connectPostfixOptions) try(ctx context.Context, out io.Writer, postfix *
 			return fmt.Errorf("the settings are made, but at %s %w; `tallyfold doctor` looks for the cause, and --undo takes them back", port, err)
 		}
 	}
-	fmt.Fprintln(out, "Postfix reaches the milter, and that its node.")
+	fmt.Fprintln(out, "Postfix reaches the milter, and the milter reaches its node.")
 	id, err := postfix.Send(ctx, ports[0], o.to, fmt.Appendf(nil, testMessage, time.Now().Format(time.RFC1123Z)))
 	if err != nil {
 		return fmt.Errorf("it is connected, but no test message was sent: %w", err)

@@ -22,7 +22,7 @@ const packagedDir = "/var/lib/tallyfold/node"
 func newDoctor() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "doctor",
-		Short: "Check a node's settings, roster, authorities, seed, keys, disk, clock, ports, juries and neighbours, and the path of its mail",
+		Short: "Check a node, its network and the path of its mail, and say what to put right",
 		Long: `Doctor says what is wrong with a node, running or not, and how to put it right. It
 changes nothing. It exits with 1 if a check fails, but not for a warning.
 
@@ -77,6 +77,10 @@ func showFindings(w io.Writer, findings []doctor.Finding) {
 		if f.Fix != "" {
 			text += "\nFix: " + f.Fix
 		}
-		fmt.Fprintf(w, "%-5s %-11s %s\n", f.Verdict, f.Check, strings.ReplaceAll(text, "\n", indent))
+		name := f.Check
+		if name == "juries" { // The JSON has the protocol's word, which an operator need not know.
+			name = "majority"
+		}
+		fmt.Fprintf(w, "%-5s %-11s %s\n", f.Verdict, name, strings.ReplaceAll(text, "\n", indent))
 	}
 }

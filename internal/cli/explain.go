@@ -167,7 +167,7 @@ func showEntry(w io.Writer, c client.Entry) {
 func showMemory(w io.Writer, c client.MemoryCertificate) {
 	showEntry(w, c.Entry)
 	fmt.Fprintf(w, "Remembered:\tit was listed at %s\n", time.UnixMilli(c.ListedMS).UTC().Format(time.RFC3339))
-	fmt.Fprintf(w, "Certified by:\t%d witnesses, under roster %d, in the past of head %.8x\n", c.Head.Votes, c.Head.RosterVersion, c.Head.Digest)
+	fmt.Fprintf(w, "Certified by:\t%d members, under roster %d, as part of the list that they confirmed (%.8x)\n", c.Head.Votes, c.Head.RosterVersion, c.Head.Digest)
 	fmt.Fprintln(w, describeStanding(c.Standing))
 }
 
@@ -177,7 +177,7 @@ func showCertificate(w io.Writer, c client.Certificate) {
 		jurors = append(jurors, fmt.Sprint(id))
 	}
 	showEntry(w, c.Entry)
-	fmt.Fprintf(w, "Certified by:\t%d of the %d jurors of epoch %d, under roster %d\n", len(jurors), c.Jurors, c.Update.Epoch, c.RosterVersion)
+	fmt.Fprintf(w, "Certified by:\t%d of the %d members drawn to sign in epoch %d, under roster %d\n", len(jurors), c.Jurors, c.Update.Epoch, c.RosterVersion)
 	fmt.Fprintf(w, "Signers:\t%s\n", strings.Join(jurors, " "))
 	fmt.Fprintln(w, describeStanding(c.Standing))
 }

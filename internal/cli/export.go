@@ -22,7 +22,7 @@ func newExport() *cobra.Command {
 		Long: `Export writes what is popular, or was in the last week, and is neither allowed nor cleared.
 If the node is stale, or lacks some past listings, it fails and writes nothing.
 
-A listing from while the node was away has a hash of 16 digits in place of its fingerprint.
+A listing from while the node was away may have a hash of 16 digits in place of its fingerprint.
 docs/acting.md says how to look for both.`,
 		Example: "  tallyfold export --format rbldnsd --out /var/lib/rbldns/tallyfold",
 		Args:    cobra.NoArgs,

@@ -32,7 +32,7 @@ The message is counted, and really delivered: to the postmaster, or to --to.`,
 		_, err = ask(cmd, a, func(ctx context.Context, node *client.Client) ([]explanation, error) {
 			all, err := explainQueueID(ctx, node, id)
 			if errors.Is(err, errUnknownID) {
-				return nil, errors.New("the node has no record of it: either it has nothing to be counted by, or Postfix is not connected, which `tallyfold doctor` shows")
+				return nil, errors.New("this node has no record of it, so read its X-Tallyfold header in the mailbox. The node keeps none of mail that is allowed, known or too short to count. If there is no header, give `sudo tallyfold doctor`")
 			}
 			if err != nil {
 				return nil, err

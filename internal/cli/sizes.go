@@ -25,7 +25,7 @@ func describeSizes(out io.Writer, r *roster.Roster) {
 		return
 	}
 	popular, rare := float64(s.PopularPPM)/roster.Million, float64(s.RarePPM)/roster.Million
-	fmt.Fprintf(out, "  %d peers; committees of %d or more; juries: %d of %d\n", n, s.CommitteeSize, s.Juries, s.JurySize)
+	fmt.Fprintf(out, "  %d peers; %d or more keep each report; groups that sign listings: %d of %d\n", n, s.CommitteeSize, s.Juries, s.JurySize)
 	fmt.Fprintf(out, "  popular from %.3g%% of honest peers, rare below %.3g%%: a listing takes %d holders\n", 100*popular, 100*rare, s.Threshold())
 	if s.RatePPM < roster.Million {
 		odds := s.Odds(n)

@@ -22,7 +22,7 @@ func newStatus() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Say how a node is doing",
-		Long:  "Say how a node is doing. With --json its queues and counters are included.",
+		Long:  "Say how a node is doing. With --json its roles, queues and counters are included.",
 		Args:  cobra.NoArgs,
 	}
 	a := newAsker(cmd)
@@ -107,17 +107,16 @@ func showStatus(w io.Writer, s client.Status) {
 		fmt.Fprintf(w, "Follower:\tof %d peers on roster version %d\n", s.Peers, s.RosterVersion)
 	} else {
 		fmt.Fprintf(w, "Peer:\t%d, one of %d on roster version %d\n", s.Peer, s.Peers, s.RosterVersion)
-		fmt.Fprintf(w, "Roles:\t%s\n", strings.Join(append([]string{fmt.Sprint("committee ", s.Committee)}, s.Roles...), ", "))
 	}
 	fmt.Fprintf(w, "Neighbours:\t%d, with %d linked and %d answering\n", len(s.Neighbours), s.Links, s.Heard)
 	fmt.Fprintf(w, "Protocol:\t%s\n", describeProtocols(s))
-	fmt.Fprintf(w, "Popular:\t%d listed, from %d holders up\n", s.Listed, s.Threshold)
+	fmt.Fprintf(w, "Popular:\t%d listed; a listing takes %d relays\n", s.Listed, s.Threshold)
 	fmt.Fprintf(w, "Window:\tcopies count together for %s\n", roster.FormatWindow(time.Duration(s.WindowSeconds*float64(time.Second))))
 	if slices.Contains(s.Schemes, "claim") && s.PopularClaims > s.Threshold {
 		fmt.Fprintf(w, "Claims:\t%d make an item popular; with fewer it is only reported\n", s.PopularClaims)
 	}
 	if !s.Follower {
-		fmt.Fprintf(w, "Reports:\t%d items held, %d awaiting receipts, %d kept for others\n", s.Held, s.PendingReports, s.TalliedReports)
+		fmt.Fprintf(w, "Reports:\t%d of its own that count now; %d not yet saved by the network; %d kept for other relays\n", s.Held, s.PendingReports, s.TalliedReports)
 		fmt.Fprintf(w, "Queues:\t%s\n", describeQueues(s.Queues))
 	}
 	if t := s.NotCounted; t != nil {
@@ -132,7 +131,7 @@ func showStatus(w io.Writer, s client.Status) {
 		fmt.Fprintln(w, "Warning:\tits log was found damaged; check the disk")
 	}
 	if s.CatchingUp {
-		fmt.Fprintln(w, "Warning:\tit is catching up with its committee, and signs no tally until then")
+		fmt.Fprintln(w, "Warning:\tit is catching up on the reports that it keeps for others; lookups do not wait for that")
 	}
 	if s.DiskError != "" {
 		fmt.Fprintf(w, "Error:\t%s; free some space and restart it\n", s.DiskError)

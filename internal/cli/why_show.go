@@ -137,7 +137,7 @@ func (n networkEvidence) describe(m client.Mark) []string {
 	case n.Listed():
 		now = fmt.Sprintf("it is listed now with %d relays, counted at about %s", n.Count, ago(float64(n.Epoch-min(n.Epoch, n.CountedIn))*n.EpochSeconds))
 	case n.Certified():
-		now = "a jury has just certified it"
+		now = "the network has just certified it"
 	case n.Remembered != nil:
 		now = "it was last counted at about " + ago(float64(n.Remembered.AgeSeconds))
 	case n.Status == client.Stale || n.MemoryUnread:

@@ -1,6 +1,6 @@
 package rules
 
-// This file is what tells a popular item from one that is only reported. See docs/protocol-proofs.md.
+// This file is what tells a popular item from one that is only reported. See docs/formats.md.
 
 import (
 	"math"

@@ -1,6 +1,6 @@
 package rules
 
-// This file is about proofs that a jury hears after their epoch has closed. See docs/protocol-proving.md.
+// This file is about proofs that a jury hears after their epoch has closed. See docs/protocol-listing.md.
 
 import (
 	"tallyfold.org/tallyfold/internal/rules/evidence"

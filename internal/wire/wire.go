@@ -2,7 +2,7 @@
 //
 // A message is a short header and a body. Bodies are made of varints and byte
 // strings, and the package that gives a body its meaning packs and reads it.
-// docs/protocol-messages.md gives the formats.
+// docs/formats.md gives the formats.
 //
 // A decoded message points into its input.
 package wire

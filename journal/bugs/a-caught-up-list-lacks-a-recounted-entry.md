@@ -9,6 +9,8 @@ On real processes, the promise check's scene `turnover` (seed 4010901) also foun
 
 **Fix.** It lists every update that a trusted head names, whatever else it has. The list is then a function of the head. It still checks no signature until it has caught up.
 
+Around roster changes no trusted head may name it. [A later soak](../long-soak-fourth.md#a-wiped-peer-lacked-an-entry) found that, and such updates are now checked at once.
+
 **Cost.** Such an update is written to the log twice: by its hash, and again once it has been checked.
 
 **Tests.** `TestAWipedPeerShowsTheEntryBeforeARecountThatIsHeld`, `TestTheSeedWithWipesDuringARecount`.

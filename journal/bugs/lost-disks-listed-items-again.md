@@ -19,6 +19,12 @@ Our first fix changed only debts, and the test then listed the item again while 
 
 **Cost.** After an outage, such a debt can wait one epoch longer.
 
-**What remains** is as [the juror's page](../../docs/protocol-juror.md#late-proofs) says: once most jurors have lost their disks, a true, lapsed item can be listed once more. A renewal can do that too, through a member that was away for the whole listing, or has restarted again since it lost its disk.
+**What remains** is as [the juror's page](../../docs/protocol-listing.md#late-proofs) says: once most jurors have lost their disks, a true, lapsed item can be listed once more. A renewal can do that too, through a member that was away for the whole listing, or has restarted again since it lost its disk.
 
 **Tests.** `TestOldDisksRepeatNoListingThatTheRestStillShow` and `TestALostDiskRepeatsNoListingForARenewal`, and `TestAMemberThatMissedAListingDoesNotRepeatItForARenewal`, which is expected to fail (internal/lab/ambush).
+
+## Under streams (U260, open)
+
+The promise check's `rolling` restored all members from backups, a third at a time. Three items that had expired 41 s before were then listed again, one with 4 for 16 holders. `TestRestoresInTurnRepeatNoListing` does the same, and is expected to fail.
+
+A wiped member proves nothing of the epochs that lapsed before it had the list, but a restored one does. We did not give it the wiped one's rule. A folder that was moved looks restored too, so mail that was saved just before all members moved would never be listed. A repeat of a true listing does less harm.

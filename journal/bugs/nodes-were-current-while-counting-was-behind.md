@@ -8,7 +8,7 @@
 
 **Cause.** Only a verified first proof with quiet holders could hold a pulse back. Mail at its holder could not, nor could a recount. And nothing slowed a large relay whose items the jury could not list.
 
-**Fix.** A juror [votes for no pulse](../../docs/protocol-juror.md#pulses) while its own mail, or an ordinary item of its own committee, misses the deadline. Before that, a peer refuses mail by what its prover sees.
+**Fix.** A juror [votes for no pulse](../../docs/protocol-listing.md#pulses) while its own mail, or an ordinary item of its own committee, misses the deadline. Before that, a peer refuses mail by what its prover sees.
 
 **What failed.**
 

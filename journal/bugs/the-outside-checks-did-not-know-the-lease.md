@@ -16,3 +16,5 @@
 
 **What is open.** That run had 70 nodes on three cores, where five were once 65 to 85% busy. We did not measure the load, but lists took up to 5 s to come, and a node found itself paused. The same seed [held on seven cores](../promise-check-of-protocol-7.md), with later code.
 The late listings that were printed follow the restart of all nodes. The refusals are the 429 of a full node, and the failures of `rate` a restarted node that still had no epoch.
+
+[Later runs](../long-soak-fourth.md#u38-the-outside-check) measured the load, and traced both failures.

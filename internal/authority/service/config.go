@@ -67,7 +67,7 @@ func ReadConfig(dir string) (Config, error) {
 		return c, err
 	})
 	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%s is not the folder of an authority's service; make one with `tallyfold keygen --role authority --address HOST:PORT`, or write its address and listen in %s (%w)", dir, configFile, err)
+		err = fmt.Errorf("%s is not the folder of an authority's service; name that with --dir, which for the package's service is /var/lib/tallyfold/authority. For a new authority, make one with `tallyfold keygen --role authority --address HOST:PORT`, or write its address and listen in %s (%w)", dir, configFile, err)
 	}
 	return c, err
 }

@@ -42,7 +42,9 @@ func (f *Feed) Postpone(now role.Moment, from roster.ID, m wire.Message, u rules
 	f.tookAt = now.Mono
 	name := u.Name()
 	trusted := slices.ContainsFunc(f.waiting[name], func(head *record) bool { return head.trusted })
-	if slices.ContainsFunc(u.Listed(), adds) || f.postponed.bytes >= params.WaitingBytes {
+	// What adds nothing is listed on a trusted head's word too, since the list's later entry may be held. No such head may lead to an earlier version's.
+	mayLackWord := len(u.Entries) > 0 && u.Version < f.owner.Rosters.At(now.Epoch).Version
+	if slices.ContainsFunc(u.Listed(), adds) || mayLackWord || f.postponed.bytes >= params.WaitingBytes {
 		return trusted && !f.superseded(u.Period) && f.takeHashed(unchecked{m, from, 0}, name, u.Proposal)
 	}
 	f.postpone(name, unchecked{m, from, flow.Overhead + len(m.Body)})

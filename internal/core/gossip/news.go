@@ -20,7 +20,7 @@ type news struct {
 // maxNoted is how many of the latest names are looked for in an announcement. Of earlier ones, a partner may be told needlessly.
 const maxNoted = 16
 
-func (s *shelf) latest() []news {
+func (s *chapter) latest() []news {
 	if s == nil {
 		return nil
 	}
@@ -35,7 +35,7 @@ func (n *news) learn(peer roster.ID) {
 }
 
 func (s *Set) takeAnnouncement(now time.Duration, from roster.ID, m wire.Message) {
-	latest := s.shelves[m.Period].latest()
+	latest := s.chapters[m.Period].latest()
 	for rest := m.Body[1:]; len(rest) >= len(ID{}); rest = rest[len(ID{}):] {
 		o := Offer{Period: m.Period, ID: ID(rest), Since: now}
 		if i := slices.IndexFunc(latest, func(n news) bool { return n.id == o.ID }); i >= 0 {
@@ -55,7 +55,7 @@ func (s *Set) Tell(period wire.Period, peers []roster.ID) []wire.Message {
 			peers = append(peers, p.peer)
 		}
 	}
-	out, latest := make([]wire.Message, 0, len(peers)), s.shelves[period].latest()
+	out, latest := make([]wire.Message, 0, len(peers)), s.chapters[period].latest()
 	for _, peer := range peers {
 		out = s.tell(out, period, latest, peer)
 		for i := range latest {
@@ -68,8 +68,8 @@ func (s *Set) Tell(period wire.Period, peers []roster.ID) []wire.Message {
 // announce tells those who follow the set of all that has been added, in their next frames.
 func (s *Set) announce() (out []wire.Message) {
 	for _, period := range s.Periods() {
-		shelf := s.shelves[period]
-		for some := range slices.Chunk(shelf.news, params.MaxOffers) {
+		chapter := s.chapters[period]
+		for some := range slices.Chunk(chapter.news, params.MaxOffers) {
 			out = slices.Grow(out, len(s.partners.Values))
 			for _, p := range s.partners.Values {
 				if p.following {
@@ -77,7 +77,7 @@ func (s *Set) announce() (out []wire.Message) {
 				}
 			}
 		}
-		shelf.news = nil
+		chapter.news = nil
 	}
 	return out
 }

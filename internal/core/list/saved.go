@@ -9,7 +9,7 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// LapsedNote is the kind of their records. See docs/protocol-juror.md.
+// LapsedNote is the kind of their records. See docs/links-and-log.md.
 const LapsedNote = wire.Recount
 
 const notesPerRecord = 1 << 13

@@ -50,6 +50,7 @@ func FuzzMessages(f *testing.F) {
 		repack(t, m.Body, plane.ReadAsk)
 		repack(t, m.Body, plane.ReadQuestion)
 		repack(t, m.Body, plane.ReadAnswer)
+		repack(t, m.Body, plane.ReadItems)
 
 		w := newWorld(t, 5, 1, shape(5, 1))
 		w.tamper = func(_, _ roster.ID, m wire.Message) []wire.Message { return []wire.Message{m} }

@@ -27,7 +27,7 @@ type Statement struct {
 	Eras     []Era // ascending
 }
 
-// An Era is a Statement's part for one roster version. Only the last can change.
+// An Era is a Statement's part for one roster version. Only the last can change, but for the Missed of the one before: see ending.
 type Era struct {
 	Version uint64
 	// From Own on, the peer has every saved report that it signed for under this version.
@@ -151,7 +151,11 @@ func ownOf(e Era) uint64  { return e.Own }
 
 // A scope is the committees of one version that may have saved some reports: those that keep them, and spares.
 // The heirs must have inherited them.
-type scope struct{ keepers, spares, heirs []int }
+type scope struct {
+	keepers, spares, heirs []int
+	// handed says that the listener has the rows that those heard only carry, too.
+	handed bool
+}
 
 // savedFrom returns the first epoch from which the hearing has all that was saved in a scope.
 // A spare sends on what it saves. So its losses do not matter, if all of it is heard, and the keepers have missed nothing.
@@ -164,6 +168,9 @@ func (p *Plane) savedFrom(h hearing, v *rules.Version, s scope) (saved uint64) {
 	for _, index := range s.spares {
 		c := p.committeeOf(h, v, index)
 		saved = max(saved, min(c.vouches(ownOf), lo.Ternary(c.whole(), steady, Never)))
+	}
+	if s.handed && saved > p.floor() {
+		return min(saved, p.stoodBy(h, v))
 	}
 	return saved
 }

@@ -35,6 +35,8 @@ type world struct {
 	side   map[roster.ID]int
 	tamper func(from, to roster.ID, m wire.Message) []wire.Message
 	budget int64
+	// full says that all machines are.
+	full bool
 }
 
 type node struct {
@@ -92,6 +94,7 @@ func (n *node) moment() role.Moment {
 	return role.Moment{
 		Time:  clock.Time{Wall: n.w.wall(), Mono: n.w.elapsed - n.started},
 		Epoch: n.w.epoch(), Connected: 2*heard >= len(n.seat.Router.Neighbours), RoundTrip: 2 * tick,
+		Pressed: n.w.full, Crowded: n.w.full,
 	}
 }
 
@@ -135,9 +138,9 @@ func (w *world) wipe(ids ...roster.ID) {
 }
 
 // reseed begins a version with other committees, at all that are running.
-func (w *world) reseed() {
+func (w *world) reseed(changes ...func(*roster.Draft)) {
 	sizes := w.Roster.Sizes
-	w.Network = w.Next(max(w.epoch(), w.Roster.FromEpoch+1), func(d *roster.Draft) { d.Sizes = sizes })
+	w.Network = w.Next(max(w.epoch(), w.Roster.FromEpoch+1), append(changes, func(d *roster.Draft) { d.Sizes = sizes })...)
 	w.run(w.Genesis.StartOf(w.Roster.FromEpoch).Sub(w.wall()))
 	w.versions = append(w.versions, w.Network)
 	for _, n := range w.nodes {

@@ -163,14 +163,14 @@ func (x *index) find(k key, into []Place) []Place {
 	return into
 }
 
-// crowded gives the last place of each key with enough rows. A rough count spares most rows the exact one.
-func (x *index) crowded(least int) (places []Place) {
+// crowded gives each key with enough rows. A rough count spares most rows the exact one.
+func (x *index) crowded(least int) (found []Crowd) {
 	type crowd struct {
 		rows int
 		last Place
 	}
 	crowds := map[uint32]crowd{}
-	for _, b := range x.buckets {
+	for i, b := range x.buckets {
 		var rough [256]int32
 		for _, r := range b {
 			rough[r.tag>>24]++
@@ -186,13 +186,13 @@ func (x *index) crowded(least int) (places []Place) {
 			}
 			crowds[r.tag] = c
 		}
-		for _, c := range crowds {
+		for tag, c := range crowds {
 			if c.rows >= least {
-				places = append(places, c.last)
+				found = append(found, Crowd{key(tag)<<bucketBits | key(i)&(1<<bucketBits-1), c.last})
 			}
 		}
 	}
-	return places
+	return found
 }
 
 // retire hides a shelf's rows at once, and leaves their removal to sweep.

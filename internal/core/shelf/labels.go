@@ -117,7 +117,7 @@ func (s *Store) loadLabels(bySerial map[uint64]*shelf) {
 			next = raw.next
 			r := wire.NewReader(raw.body)
 			serial := r.Uint64()
-			s.serial = max(s.serial, serial+1)
+			s.reserve(serial)
 			if sh := bySerial[serial]; raw.kind == summaryKind && sh != nil {
 				l.set(&sh.summary, r.Rest())
 			} else if raw.kind == stateKind {

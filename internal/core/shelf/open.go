@@ -54,6 +54,13 @@ func parseName(text string) (name fileName, ok bool) {
 	return name, name.String() == text
 }
 
+// reserve keeps a serial number that some record names from being given again. No store comes near the highest, which no file's name could follow.
+func (s *Store) reserve(serial uint64) {
+	if serial < 1<<62 {
+		s.serial = max(s.serial, serial+1)
+	}
+}
+
 // adopt takes the files in the order of their making.
 func (s *Store) adopt(name fileName, length int64) {
 	f := s.file(name)

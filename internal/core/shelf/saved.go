@@ -135,7 +135,7 @@ func (s *Store) blocks(bySerial map[uint64]*shelf) iter.Seq2[*shelf, block] {
 		for _, f := range s.saved.files {
 			for raw := range s.records(&f.file, 0) {
 				b, ok := raw.block()
-				s.serial = max(s.serial, b.serial+1)
+				s.reserve(b.serial)
 				sh := bySerial[b.serial]
 				if !ok || sh == nil || b.from != sh.indexed || b.to < b.from || b.to > sh.end {
 					continue

@@ -119,8 +119,8 @@ func (m *model) differs(s *shelf.Store) error {
 			crowded[want[len(want)-1]] = true
 		}
 	}
-	got := slices.Collect(s.Crowded(5))
-	if len(got) != len(crowded) || slices.ContainsFunc(got, func(p shelf.Place) bool { return !crowded[p] }) {
+	got := s.Crowded(5)
+	if len(got) != len(crowded) || slices.ContainsFunc(got, func(c shelf.Crowd) bool { p, _ := s.Last(c); return !crowded[p] }) {
 		return fmt.Errorf("%d items are crowded, want %d", len(got), len(crowded))
 	}
 	if s.Kept() != kept || s.Damaged() {
@@ -156,5 +156,19 @@ func TestAStoreIsAsItWasAtItsLastSync(t *testing.T) {
 				t.Fatalf("round %d, after a crash: %v", round, err)
 			}
 		}
+	}
+}
+
+func TestAnEditionChangesOnlyWithTheOffsets(t *testing.T) {
+	s := open(&rulestest.Log{})
+	s.AppendNote(1, []byte("first"))
+	first := s.Edition(1)
+	s.AppendNote(1, []byte("second"))
+	s.AppendNote(2, []byte("another shelf's"))
+	if s.Edition(1) != first || s.Edition(2) == first {
+		t.Error("it changes with an addition, or is another shelf's too")
+	}
+	if !s.Rewrite(1, func(r shelf.Record) bool { return r.At > 0 }) || s.Edition(1) == first {
+		t.Error("it outlasts a rewrite")
 	}
 }

@@ -211,6 +211,26 @@ func TestKeepersThatAreAllRebootedFromSnapshotsSignNoLowCount(t *testing.T) {
 	w.wantWholeOrStale(10, item, []roster.ID{1, 2}, 0)
 }
 
+// Five go back to their first machines, and those show no sign of the time on the spares. The other two were away when the report was saved.
+func TestSignersThatAllFailBackSignNoLowCount(t *testing.T) {
+	if knownbug.Open(t, "P5", lowTally) {
+		return
+	}
+	w := newTown(t, 7, 10*time.Second, withAnHour)
+	item, five := w.item(evidence.Claim), span(0, 5)
+	w.save(item, 1)
+	first := w.backUp(five)
+	clear(w.backups)
+	w.kill(5, 6)
+	w.save(item, 2)
+	w.kill(five...)
+	for id, log := range first {
+		w.peers[id].log = log
+	}
+	w.restart(w.Roster.IDs()...)
+	w.wantWholeOrStale(10, item, []roster.ID{1, 2}, 0)
+}
+
 // Nine members of sixteen lie, and keep from one honest member what they have signed for. It reaches no other mate.
 func TestAMemberThatReachesOnlyLyingMatesSignsNoLowCount(t *testing.T) {
 	if knownbug.Open(t, "U49", `Honest members signed \[0`) {

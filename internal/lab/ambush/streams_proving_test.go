@@ -1,9 +1,11 @@
 package ambush
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -44,4 +46,30 @@ func TestASlowCampaignOfDrawnClaimsIsListedAcrossVersions(t *testing.T) {
 	}
 	w.save(item, 3)
 	w.wantListed(item, 4, 4)
+}
+
+// Each third in turn goes back to a backup from before the listing. In the end no juror can tell the item from one that was never listed.
+func TestRestoresInTurnRepeatNoListing(t *testing.T) {
+	if knownbug.Open(t, "U260", `listed again, with no new copy`) {
+		return
+	}
+	w := newTown(t, 6, 10*time.Second, withAnHour)
+	item, all := w.item(evidence.Claim), w.Roster.IDs()
+	backups := w.backUp(all)
+	w.save(item, 0, 1, 2, 3)
+	w.wantListed(item, 4, 4)
+	w.runIntoEpoch(8)
+	listed := false
+	w.acts = func() { listed = listed || w.certifiedAt(item, all...) > 0 }
+	for third := range slices.Chunk(all, 2) {
+		w.kill(third...)
+		for _, id := range third {
+			w.peers[id].log, w.peers[id].restored = backups[id], true
+		}
+		w.restart(third...)
+		w.runEpochs(3)
+	}
+	if listed {
+		t.Error("it is listed again, with no new copy")
+	}
 }

@@ -75,29 +75,29 @@ func (r *run) judgeHeal(c comeback, shown []showing) string {
 	}
 	has, epoch := r.listOf(c.peer, c.deadline()), r.epochAt(c.deadline()+clockBound)
 	i := slices.IndexFunc(shown, func(s showing) bool {
-		return s.first.Received <= c.at && !r.expired(s.Entry, epoch) && has[s.Item] < s.Count
+		return s.first.Received <= c.at && !r.expired(s.Entry, epoch) && !standsFor(has[s.Item], s.Entry)
 	})
 	if i < 0 {
 		return ""
 	}
 	s := shown[i]
 	return fmt.Sprintf("%s its list had count %d for %s, which %s had shown with count %d in epoch %d",
-		healed, has[s.Item], r.name(s.Item), asked(s.first), s.Count, s.CountedIn)
+		healed, has[s.Item].Count, r.name(s.Item), asked(s.first), s.Count, s.CountedIn)
 }
 
-// listOf returns the counts that a peer's client knew at t.
-func (r *run) listOf(peer int, t Time) map[history.ItemID]int {
-	counts := map[history.ItemID]int{}
+// listOf returns the entries that a peer's client knew at t.
+func (r *run) listOf(peer int, t Time) map[history.ItemID]history.Entry {
+	has := map[history.ItemID]history.Entry{}
 	for _, l := range r.feed.listsOf[peer] {
 		if l.Received > t {
 			break
 		}
 		if l.Whole {
-			clear(counts)
+			clear(has)
 		}
 		for _, id := range l.Entries {
-			counts[r.Entries[id].Item] = r.Entries[id].Count
+			has[r.Entries[id].Item] = r.Entries[id]
 		}
 	}
-	return counts
+	return has
 }

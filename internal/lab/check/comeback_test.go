@@ -50,6 +50,37 @@ func TestHeal(t *testing.T) {
 	}
 }
 
+// A larger roster has a higher bar, so a higher count can be only reported while a lower one is popular.
+func TestAHealedListGivesThePopularEntry(t *testing.T) {
+	type entry struct {
+		count    int
+		reported bool
+	}
+	for _, tc := range []struct {
+		shown, has entry
+		broken     int
+	}{
+		{entry{5, true}, entry{4, false}, 0},
+		{entry{5, true}, entry{4, true}, 1},
+		{entry{5, true}, entry{0, false}, 1},
+		{entry{4, false}, entry{5, true}, 1},
+	} {
+		s := newStory("claim")
+		list := func(peer int, t float64, e entry) {
+			listed := history.Listed{Fingerprint: s.name.Fingerprint, Scheme: s.name.Scheme, Count: e.count, CountedIn: 1, Reported: e.reported}
+			s.List(history.List{Answer: answer(peer, t, t), Entries: s.Entries([]history.Listed{listed})})
+		}
+		s.cutOff(1, 1, 0)
+		list(1, 19, tc.shown)
+		s.fault(20, history.Heal)
+		list(0, 21, tc.has)
+		s.poll(31, false, 0)
+		if res := Run(s.History()); said(res, "was cut off until") != tc.broken {
+			t.Errorf("%+v: %v", tc, res.Violations)
+		}
+	}
+}
+
 // Peer 0's neighbours are 80, which is silent from t=1, and 81.
 func TestWithheld(t *testing.T) {
 	for _, tc := range []struct {

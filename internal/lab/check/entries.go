@@ -43,6 +43,15 @@ func (r *run) isRare(item history.ItemID) bool {
 	return len(r.deliveries.of(item)) < r.threshold || len(r.mayHold(item, Span{-forever, forever})) < r.threshold
 }
 
+// standsFor says whether a list that gives one entry for an item may also have another.
+// It gives a popular one before any that is only reported, and otherwise the highest count.
+func standsFor(given, other history.Entry) bool {
+	if given.Count > 0 && given.Reported != other.Reported {
+		return other.Reported
+	}
+	return given.Count >= other.Count
+}
+
 // showings returns each entry once.
 func (r *run) showings() []showing {
 	var shown []showing

@@ -121,8 +121,8 @@ func (r *run) excusedByEra(under func(e *era) spans) (found spans) {
 }
 
 // drawingEras returns those whose seeds an item's claims may be drawn from, or whose size may bound its count. Holders
-// report under a version from the epoch before it begins until two after it has ended.
-func (r *run) drawingEras(item history.ItemID) []era {
+// report under a version from the epoch before it begins until two after it has ended. Within a window, a later one may count them again.
+func (r *run) drawingEras(by luck, item history.ItemID) []era {
 	if len(r.eras) == 1 || len(r.deliveries.of(item)) == 0 {
 		return r.eras
 	}
@@ -132,6 +132,9 @@ func (r *run) drawingEras(item history.ItemID) []era {
 	}
 	if len(r.claimants(item, forever)) > 0 {
 		from, to = -forever, forever
+	}
+	if by == luckiest {
+		to += Time(r.windowEpochs()+1-r.Header.Hold) * r.Header.Epoch
 	}
 	reach := Time(r.Header.Hold)*r.Header.Epoch + clockBound
 	return slices.DeleteFunc(slices.Clone(r.eras), func(e era) bool { return !e.touches(from-reach, to+reach) })

@@ -57,20 +57,20 @@ func (r *run) commonEntries() (entries []common) {
 }
 
 func (r *run) judgeWhole(peer int, entries []common) string {
-	counts, judged := map[history.ItemID]int{}, 0
+	has, judged := map[history.ItemID]history.Entry{}, 0
 	for _, l := range r.feed.listsOf[peer] {
 		if l.Whole {
-			clear(counts)
+			clear(has)
 			judged = 0
 		}
 		for _, id := range l.Entries {
-			counts[r.Entries[id].Item] = r.Entries[id].Count
+			has[r.Entries[id].Item] = r.Entries[id]
 		}
 		for ; !l.Stale && judged < len(entries) && entries[judged].at+wholeWithin <= l.Sent; judged++ {
 			e := entries[judged]
-			if counts[e.Item] < e.Count && !r.expired(e.Entry, l.Epoch) && r.keptByMost(e.Item, e.CountedIn, l.Answer) {
+			if !standsFor(has[e.Item], e.Entry) && !r.expired(e.Entry, l.Epoch) && r.keptByMost(e.Item, e.CountedIn, l.Answer) {
 				return fmt.Sprintf("%s was not stale, and had count %d for %s, which most honest peers had shown with count %d by %s",
-					asked(l.Answer), counts[e.Item], r.name(e.Item), e.Count, at(e.at))
+					asked(l.Answer), has[e.Item].Count, r.name(e.Item), e.Count, at(e.at))
 			}
 		}
 	}

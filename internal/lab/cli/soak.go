@@ -29,7 +29,7 @@ func soakCommand() *cobra.Command {
 	var from, seeds, replay uint64
 	var limit time.Duration
 	var out string
-	var reckless, rosters bool
+	var reckless, rosters, likeInit bool
 	cmd := &cobra.Command{
 		Use:   "soak",
 		Short: "Simulate many random traces, and print the replay command of any failure",
@@ -43,10 +43,14 @@ and juries, and whether its hardware is slow or starved.`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx, run, command := cmd.Context(), sim.RunSeed, "tallylab soak"
-			if reckless {
+			if likeInit && rosters {
+				run, command = sim.RunInitRosterSeed, command+" --init --rosters"
+			} else if reckless {
 				run, command = sim.RunRecklessSeed, command+" --reckless"
 			} else if rosters {
 				run, command = sim.RunRosterSeed, command+" --rosters"
+			} else if likeInit {
+				run, command = sim.RunInitSeed, command+" --init"
 			}
 			if cmd.Flags().Changed("replay") {
 				return simulate(cmd, out, func() (*history.History, error) { return run(ctx, replay) })
@@ -75,7 +79,10 @@ and juries, and whether its hardware is slow or starved.`,
 	// This gains eleven times as many roster changes. It is off because those seeds take twice as long, and tests name the others.
 	// Turn it on after changing how versions take over. See journal/rosters-in-traces.md.
 	flags.BoolVar(&rosters, "rosters", false, "give every seed roster changes, and not one in eleven")
+	// No seed draws a window or the default trust, since that would change the seeds that tests name.
+	flags.BoolVar(&likeInit, "init", false, "give every seed the claims and the trust of 'tallyfold init', and a window of an hour")
 	cmd.MarkFlagsMutuallyExclusive("reckless", "rosters")
+	cmd.MarkFlagsMutuallyExclusive("reckless", "init")
 	return cmd
 }
 

@@ -1,9 +1,11 @@
 package demo
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
+	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/lab/cluster/clustertest"
 )
 
@@ -16,5 +18,24 @@ func TestTheCampaignIsFlagged(t *testing.T) {
 		if !strings.Contains(out.String(), want) {
 			t.Errorf("the output lacks %q:\n%s", want, &out)
 		}
+	}
+}
+
+func TestARelayFlagsWhatItsMilterWouldScore(t *testing.T) {
+	verdicts := []client.Verdict{
+		{Status: client.Popular},
+		{Status: client.Stale, Remembered: &client.Memory{Certified: true}},
+		{Status: client.Stale, Remembered: &client.Memory{Certified: true, Reported: true}},
+		{Status: client.Reported},
+		{Status: client.NotPopular},
+	}
+	answers := make([]client.Results, len(verdicts))
+	for i, v := range verdicts {
+		answers[i].Results = []client.Result{{Verdict: v}}
+	}
+	s, m := &stage{peers: make([]peer, len(verdicts))}, &message{Listed: make([]bool, len(verdicts))}
+	s.record([]*message{m}, answers)
+	if want := []bool{true, true, false, false, false}; !slices.Equal(m.Listed, want) {
+		t.Errorf("the relays that flag it are %v, want %v", m.Listed, want)
 	}
 }

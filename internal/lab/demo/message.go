@@ -49,6 +49,11 @@ func howMany(flags []bool) (n int) {
 	return n
 }
 
+// scores says whether a milter would score the message as popular. It does not wait for the lease to end.
+func scores(v client.Verdict) bool {
+	return v.Status == client.Popular || v.Certified() && !v.Remembered.Reported
+}
+
 // follow makes up a message. The caller holds mu.
 func (s *stage) follow(kind string) *message {
 	fingerprint := make([]byte, 32)
@@ -93,7 +98,7 @@ func (s *stage) send(m *message, relay int) {
 	if err != nil {
 		m.failure = fmt.Errorf("delivering to node %d: %w", relay, err)
 		s.note("Relay %d did not take its copy of %s.", relay, m.Name)
-	} else if verdict.Status == client.Popular {
+	} else if scores(verdict) {
 		m.Blocked++
 	}
 }

@@ -96,7 +96,7 @@ func (s *stage) record(messages []*message, answers []client.Results) {
 			if j < len(answer.Results) {
 				verdict = answer.Results[j].Verdict
 			}
-			m.Listed[i], m.Count = verdict.Status == client.Popular, max(m.Count, verdict.Count)
+			m.Listed[i], m.Count = scores(verdict), max(m.Count, verdict.Count)
 			m.Reported = m.Reported || verdict.Status == client.Reported
 		}
 	}

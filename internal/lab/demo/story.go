@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/samber/lo"
 )
 
 // story sends a newsletter to too few relays to be listed, then spam to all,
@@ -109,7 +111,7 @@ func (s *story) row(name string, m message) string {
 		verdict = s.paint(yellow, fmt.Sprintf("reported, count %d", m.Count))
 	}
 	if howMany(m.Listed) > 0 {
-		verdict = s.paint(red, fmt.Sprintf("popular, count %d", m.Count))
+		verdict = s.paint(red, "popular"+lo.Ternary(m.Count > 0, fmt.Sprintf(", count %d", m.Count), "")) // There is none until the lease ends.
 	}
 	return fmt.Sprintf("  %-10s  %s  %s", name, marks, verdict)
 }

@@ -183,7 +183,7 @@ func (h *History) renumber(r *Recorder) {
 	entries := make([]EntryID, len(h.Entries))
 	for i, e := range h.Entries {
 		item := h.Items[e.Item]
-		entries[i] = r.entry(Listed{item.Fingerprint, item.Scheme, e.Count, e.CountedIn - e.LateBy, e.LateBy})
+		entries[i] = r.entry(Listed{item.Fingerprint, item.Scheme, e.Count, e.CountedIn - e.LateBy, e.LateBy, e.Reported})
 	}
 	h.eachItem(func(id *ItemID) { *id = items[*id] })
 	for _, l := range slices.Concat(h.Lists, h.Certified) {

@@ -70,7 +70,7 @@ func (r *Recorder) entry(l Listed) EntryID {
 	if !ok {
 		id = EntryID(len(r.kept.Entries))
 		r.entries[l] = id
-		r.kept.Entries = append(r.kept.Entries, Entry{r.Item(l.Scheme, l.Fingerprint), l.Count, l.CountedIn + l.LateBy, l.LateBy})
+		r.kept.Entries = append(r.kept.Entries, Entry{r.Item(l.Scheme, l.Fingerprint), l.Count, l.CountedIn + l.LateBy, l.LateBy, l.Reported})
 	}
 	return id
 }

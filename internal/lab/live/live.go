@@ -89,6 +89,7 @@ func Run(ctx context.Context, o Options) (_ *history.History, err error) {
 
 	ctx, stop := context.WithCancel(ctx)
 	net := newNetwork(ctx, c, zero, len(o.Cluster.Hosts) > 1)
+	defer c.SetApart()()
 	net.Go(net.keepPriority)
 	net.Go(func() { net.sampleEffort(rec, o.Cluster.HostIndex) })
 	var flushErr error

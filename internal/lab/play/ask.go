@@ -48,7 +48,7 @@ func (p *player) lookup(peer int, s subject) {
 		p.rec.Answer(a)
 		return
 	}
-	entry := history.Entry{Item: s.id, Count: got.Count, CountedIn: got.CountedIn + got.LateBy, LateBy: got.LateBy}
+	entry := history.Entry{Item: s.id, Count: got.Count, CountedIn: got.CountedIn + got.LateBy, LateBy: got.LateBy, Reported: got.Status == client.Reported}
 	p.rec.Lookup(history.Lookup{Answer: a, Status: got.Status, Entry: entry, Certified: got.Certified()})
 }
 

@@ -87,7 +87,7 @@ func (p *player) entries(items []client.Entry) []history.EntryID {
 	}
 	listed := make([]history.Listed, len(items))
 	for i, e := range items {
-		listed[i] = history.Listed{Fingerprint: e.Fingerprint, Scheme: e.Scheme, Count: e.Count, CountedIn: e.CountedIn, LateBy: e.LateBy}
+		listed[i] = history.Listed{Fingerprint: e.Fingerprint, Scheme: e.Scheme, Count: e.Count, CountedIn: e.CountedIn, LateBy: e.LateBy, Reported: e.Status == client.Reported}
 	}
 	return p.rec.Entries(listed)
 }

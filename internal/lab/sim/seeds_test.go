@@ -138,3 +138,19 @@ func TestTheSeedWithLateLiarsAndOneSoundWitnessTooFew(t *testing.T) {
 	h, err := RunSeed(t.Context(), 88)
 	needNoViolation(t, h, err)
 }
+
+// With the settings of init, after three roster changes. In the first two a wiped peer catches up while a recount is held,
+// and no trusted head leads to the entry before that. In the last a larger roster allows a higher estimate of old reports.
+func TestSeedsWithAWindowAndRosterChanges(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each seed takes some seconds")
+	}
+	t.Parallel()
+	for _, seed := range []uint64{9200112, 9200118, 9200051} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			h, err := RunInitRosterSeed(t.Context(), seed)
+			needNoViolation(t, h, err)
+		})
+	}
+}

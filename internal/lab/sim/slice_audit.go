@@ -280,10 +280,14 @@ func (s *slice) judgeCount(f *auditedItem, r *SliceResult) {
 // judgeTally checks promise 3 more loosely than package check: a tally that an honest member has signed has every saved
 // report, and counts none twice. One that fails, or that none has signed, only lowers Tallied.
 func (s *slice) judgeTally(f *auditedItem, asker *node, r *SliceResult) {
-	saved := slices.Clone(f.saved)
-	r.Reported, r.Saved = r.Reported+len(f.reported), r.Saved+len(saved)
-	// A report counts in the epoch of its date, and in the next.
-	tally, err := asker.Tally(named(f.item), s.epoch())
+	r.Reported, r.Saved = r.Reported+len(f.reported), r.Saved+len(f.saved)
+	// It asks about the last epoch in which none of the reports has expired.
+	epoch := s.epoch()
+	for _, report := range f.reported {
+		epoch = min(epoch, s.rules.EpochOf(report)+s.rules.Reach())
+	}
+	saved := slices.DeleteFunc(slices.Clone(f.saved), func(id roster.ID) bool { return s.rules.EpochOf(f.reported[id]) > epoch })
+	tally, err := asker.Tally(named(f.item), epoch)
 	if err != nil {
 		return
 	}

@@ -14,10 +14,24 @@ import (
 // of the seeds the honest peers have slow hardware, and in an eighth they are starved for a while.
 // One in eleven has roster changes: those that no test had named before there were any.
 func RunSeed(ctx context.Context, seed uint64) (*history.History, error) {
+	return runSeeded(ctx, drawWorkload(seed), seed)
+}
+
+// RunInitSeed is RunSeed with the settings of `tallyfold init`.
+func RunInitSeed(ctx context.Context, seed uint64) (*history.History, error) {
+	return runSeeded(ctx, drawWorkload(seed).LikeInit(), seed)
+}
+
+// RunInitRosterSeed is RunRosterSeed with those settings.
+func RunInitRosterSeed(ctx context.Context, seed uint64) (*history.History, error) {
+	return runSeeded(ctx, workload.Random(seed).WithRosters().LikeInit(), seed)
+}
+
+func drawWorkload(seed uint64) *workload.Workload {
 	if seed%11 == 4 && seed > 48 {
-		return RunRosterSeed(ctx, seed)
+		return workload.Random(seed).WithRosters()
 	}
-	return runSeeded(ctx, workload.Random(seed), seed)
+	return workload.Random(seed)
 }
 
 // RunRosterSeed is RunSeed with roster changes, whatever the seed.

@@ -40,6 +40,13 @@ func random(seed uint64, reckless bool) *Workload {
 	return w
 }
 
+// LikeInit gives a workload the claims and the trust of `tallyfold init`, and a window that outlasts it.
+func (w *Workload) LikeInit() *Workload {
+	h := &w.Header
+	h.Schemes, h.Trust, h.Window = []string{"claim"}, trace.DefaultTrust, time.Hour.Seconds()
+	return w
+}
+
 // Basic is what Random builds on: stamps, one jury, and so few peers that all report and are neighbours.
 // Its traces never change, since tests name its seeds.
 func Basic(seed uint64) *Workload {

@@ -51,7 +51,7 @@ func greet(ctx context.Context, address, name string) (*smtp.Client, error) {
 	return session, nil
 }
 
-// Probe returns nil if mail at a port reaches the milter, and that its node. It sends no message.
+// Probe returns nil if mail at a port reaches the milter, and the milter reaches its node. It sends no message.
 func (p *Postfix) Probe(ctx context.Context, port Setting) error {
 	session, err := greet(ctx, p.Address(port), p.expanded["myhostname"])
 	if err != nil {

@@ -110,14 +110,24 @@ func TestArrivalIsByTheReceiversClock(t *testing.T) {
 
 func FuzzSplit(f *testing.F) {
 	f.Add("From a Mon Jan  4 21:00:00 2027\nFrom: a@b.example\nAuthentication-Results: x; dkim=pass header.d=b.example\n\n>From\n")
+	f.Add("\xff\xfe\xff\xff\x01")
+	f.Add("\x1f\x8b")
 	f.Fuzz(func(t *testing.T, box string) {
-		size := 0
+		size, most := 0, len(box)
+		if strings.HasPrefix(box, "\xff\xfe") || strings.HasPrefix(box, "\xfe\xff") { // Two bytes of UTF-16 make up to three.
+			most = len(box) * 3 / 2
+		}
 		err := Split(strings.NewReader(box), "", func(m Message) error {
 			Describe(m.Raw)
 			size += len(m.Raw)
 			return nil
 		})
-		if err != nil || size > len(box) {
+		// Such a file may be refused, or hold more than its size.
+		packed := strings.HasPrefix(box, "\x1f\x8b") || strings.HasPrefix(box, "BZh")
+		for magic := range unreadForms {
+			packed = packed || strings.HasPrefix(box, magic)
+		}
+		if !packed && (err != nil || size > most) {
 			t.Errorf("read %d bytes of %d: %v", size, len(box), err)
 		}
 	})

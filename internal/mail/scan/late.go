@@ -40,7 +40,7 @@ const (
 type kept struct {
 	log     *slog.Logger
 	at      time.Time
-	file    shelved
+	file    stashed
 	message *client.Message
 }
 
@@ -86,8 +86,8 @@ func (b *backlog) next() (k kept, more bool) {
 
 // keep has a message wait for the node. The node may have it already, and a repeat does no harm.
 func (s *Scanner) keep(log *slog.Logger, m client.Message, at time.Time) {
-	if s.unshelved.Add(1) > maxLate {
-		s.unshelved.Add(-1)
+	if s.unstashed.Add(1) > maxLate {
+		s.unstashed.Add(-1)
 		log.Warn("too many messages are waiting for the node; this one may never be reported", "waiting", s.late.len())
 		return
 	}
@@ -95,23 +95,23 @@ func (s *Scanner) keep(log *slog.Logger, m client.Message, at time.Time) {
 	go func() {
 		defer close(queued)
 		k := kept{log: log, at: at, message: &m}
-		if file, err := s.shelf.put(m, at); err == nil {
+		if file, err := s.stash.put(m, at); err == nil {
 			k.file, k.message = file, nil
-			s.unshelved.Add(-1)
-		} else if s.shelf.dir != "" {
+			s.unstashed.Add(-1)
+		} else if s.stash.dir != "" {
 			log.Warn("a message waits for the node in memory alone; give --state a folder with room, that this user can write", "error", err)
 		}
 		s.late.add(k, s.reportLate)
 	}()
 	select {
 	case <-queued:
-	case <-time.After(shelfPatience):
+	case <-time.After(stashPatience):
 	}
 }
 
 // Resume has the messages sent that an earlier process left waiting.
 func (s *Scanner) Resume(log *slog.Logger) {
-	files, err := s.shelf.open()
+	files, err := s.stash.open()
 	if err != nil {
 		log.Warn("the mail that was waiting for the node cannot be read", "error", err)
 	}
@@ -126,7 +126,7 @@ func (s *Scanner) Finish(log *slog.Logger) {
 	for end := time.Now().Add(drain); s.late.len() > 0 && time.Now().Before(end); {
 		time.Sleep(describeEvery / 10)
 	}
-	if left := s.unshelved.Load(); left > 0 {
+	if left := s.unstashed.Load(); left > 0 {
 		log.Warn("giving up messages that the node has not taken; they were delivered, and may not be counted", "messages", left)
 	}
 }
@@ -135,23 +135,23 @@ func (s *Scanner) Finish(log *slog.Logger) {
 func (s *Scanner) reportLate(k kept) {
 	m, inMemory := k.message, k.message != nil
 	if inMemory {
-		defer s.unshelved.Add(-1)
+		defer s.unstashed.Add(-1)
 	} else {
 		var err error
-		if m, err = s.shelf.read(k.file); err != nil {
-			s.shelf.count(k.file, -1)
+		if m, err = s.stash.read(k.file); err != nil {
+			s.stash.count(k.file, -1)
 			if !errors.Is(err, fs.ErrNotExist) { // One that came while Resume read the folder has two turns.
 				k.log.Warn("a message that was waiting for the node cannot be read; delete its file", "error", err)
 			}
 			return
 		}
-		defer s.shelf.remove(k.file)
+		defer s.stash.remove(k.file)
 	}
 	ctx, cancel := context.WithDeadline(context.Background(), k.at.Add(latePatience))
 	defer cancel()
 	m.Kept = true
 	again, err := s.tryLate(ctx, *m, k.at)
-	for again && ctx.Err() == nil && (!inMemory || time.Since(k.at) < stampLife || s.unshelved.Load() <= crowdedLate) {
+	for again && ctx.Err() == nil && (!inMemory || time.Since(k.at) < stampLife || s.unstashed.Load() <= crowdedLate) {
 		time.Sleep(describeEvery) // It keeps its turn, so that all wait while the node is over its rate.
 		again, err = s.tryLate(ctx, *m, k.at)
 	}

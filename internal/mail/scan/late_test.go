@@ -171,8 +171,8 @@ func TestAllOfABusyRelaysMailOutlastsALongOutage(t *testing.T) {
 }
 
 func TestWaitingMailLeavesHalfOfTheFreeDisk(t *testing.T) {
-	var s shelf
-	s.count(newShelved("", 700), 100)
+	var s stash
+	s.count(newStashed("", 700), 100)
 	for free, fits := range map[syscall.Statfs_t]bool{
 		{Bsize: 1024, Bavail: 404, Files: 999, Ffree: 101}: true,
 		{Bsize: 1024, Bavail: 400, Files: 999, Ffree: 101}: false,

@@ -69,9 +69,9 @@ type Scanner struct {
 	node     atomic.Pointer[description]
 	late     backlog
 	latePace *rate.Limiter
-	shelf    shelf
-	// unshelved counts the messages that wait for the node, and are not on disk.
-	unshelved atomic.Int32
+	stash    stash
+	// unstashed counts the messages that wait for the node, and are not on disk.
+	unstashed atomic.Int32
 	// sentNotes counts those of users' messages that are on their way to the node.
 	sentNotes atomic.Int32
 	// lately has hashes of recent live messages' keys. A repeat takes nothing of the node's rate.
@@ -93,7 +93,7 @@ type description struct {
 func New(c Config) *Scanner {
 	return &Scanner{
 		config: c, tally: newTally(), room: semaphore.NewWeighted(maxHeldBytes), parsers: make(chan struct{}, maxParsers),
-		latePace: rate.NewLimiter(latePerSecond, lateBurst), shelf: shelf{dir: c.StateDir, writers: make(chan struct{}, maxShelvers)},
+		latePace: rate.NewLimiter(latePerSecond, lateBurst), stash: stash{dir: c.StateDir, writers: make(chan struct{}, maxStashers)},
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/network/sig/sigtest"
@@ -216,6 +218,24 @@ func TestASlowNodeDatesASightingByItsArrival(t *testing.T) {
 		}
 		if want := []time.Duration{0, 0, 3 * time.Second}; !slices.Equal(m.waits, want) {
 			t.Errorf("they waited for %v, and not %v", m.waits, want)
+		}
+	})
+}
+
+// slowNode takes three seconds to get to each call.
+type slowNode struct{ *fake }
+
+func (n slowNode) With(use func(clock.Time, peer.Machine)) {
+	time.Sleep(3 * time.Second)
+	n.fake.With(use)
+}
+
+func TestACallThatWaitsForASlowNodeIsDatedByItsArrival(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake()
+		f.handler = New(genesis.Defaults(), slowNode{f}, f.local)
+		if w := f.call(`POST /v1/observations {"observations": [{"fingerprint": "$C", "scheme": "claim"}]}`); w.Code != http.StatusOK || f.waited < 3*time.Second {
+			t.Errorf("the peer was told of a wait of %v, and the answer is %d: %s", f.waited, w.Code, w.Body)
 		}
 	})
 }

@@ -125,7 +125,7 @@ func (s *server) ready(*http.Request) (any, error) {
 	case status.Cause != nil:
 		return nil, refuse(http.StatusServiceUnavailable, "%s", status.Cause.Found)
 	case status.CatchingUp:
-		return nil, refuse(http.StatusServiceUnavailable, "this node is still catching up with its committee")
+		return nil, refuse(http.StatusServiceUnavailable, "this node is still catching up on the reports that it keeps for others")
 	case past != nil:
 		return nil, refuse(http.StatusServiceUnavailable, "%v", past)
 	default:

@@ -214,7 +214,7 @@ var ailments = []struct {
 	{"two are down", []int{1, 2}, stopped, "ok neighbours 4 of 6", ""},
 	{"half are down", []int{1, 2, 3}, stopped, "warn neighbours 3 of 6", "outgoing"},
 	{"most are down", []int{1, 2, 3, 4}, stopped, "FAIL neighbours a node needs half, but 2 of 6 can be reached; not " + nowhere, "outgoing"},
-	{"an exodus", []int{1, 2, 3, 4}, stale, "FAIL juries only 3 of 7 peers tried are there: unless this machine is cut off, so many are gone that no jury has a majority", "--leave"},
+	{"an exodus", []int{1, 2, 3, 4}, stale, "FAIL juries only 3 of 7 peers tried are there: unless this machine is cut off, so many are gone that too few are left to sign listings", "--leave"},
 	{"a bare majority", []int{1, 2, 3}, stale, "warn juries only 4 of 7", "--leave"},
 	{"stale for another reason", []int{1, 2}, stale, "ok juries 5 of 7", ""},
 	{"shunned", nil, func(w *ward) { w.answer.Heard = 2 }, "FAIL neighbours 6 of 6 can be reached, but only 2", "rosters"},

@@ -82,7 +82,7 @@ func checkPostfix(ctx context.Context, postfix *connect.Postfix, service string)
 	if len(lacking) > 0 {
 		return doubt("tallyfold connect postfix --dry-run shows them", "mail reaches the node, but these settings are missing: %s", strings.Join(lacking, ", "))
 	}
-	return good("mail at %s reaches the milter, and that its node", postfix.Address(ports[0]))
+	return good("mail at %s reaches the milter, and the milter reaches its node", postfix.Address(ports[0]))
 }
 
 func checkRspamd(ctx context.Context, address string, unconnectedPostfix bool) Finding {
@@ -98,5 +98,5 @@ func checkRspamd(ctx context.Context, address string, unconnectedPostfix bool) F
 	case milterAhead:
 		return good("it scores the milter's header")
 	}
-	return good("it reaches the scan port, and that its node")
+	return good("it reaches the scan port, and the milter reaches its node")
 }

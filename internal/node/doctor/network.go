@@ -72,7 +72,7 @@ func (p *patient) mayHold(port home.Port) bool {
 // Juries are drawn at random, so a random sample of the peers stands for any of them.
 func (p *patient) checkJuries(ctx context.Context) Finding {
 	if s := p.status; s != nil && s.Epoch > 0 && !s.Stale {
-		return good("their updates are arriving")
+		return good("the network's updates are arriving")
 	}
 	others := slices.DeleteFunc(slices.Clone(p.roster.IDs()), func(id roster.ID) bool { return id == p.self.ID })
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
@@ -83,9 +83,9 @@ func (p *patient) checkJuries(ctx context.Context) Finding {
 	const fix = "if other operators see the same, and the rest are gone for good, ask the authorities for a roster without them (roster draft --leave); that takes no running node"
 	switch {
 	case 2*there <= tried:
-		return failure(fix, "only %s: unless this machine is cut off, so many are gone that no jury has a majority", found)
+		return failure(fix, "only %s: unless this machine is cut off, so many are gone that too few are left to sign listings", found)
 	case 3*there < 2*tried:
-		return doubt(fix, "only %s, so a jury may lack a majority", found)
+		return doubt(fix, "only %s, so too few may be left to sign listings", found)
 	default:
 		return good("%s", found)
 	}

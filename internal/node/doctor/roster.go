@@ -69,7 +69,7 @@ func (p *patient) checkSeed() Finding {
 	age := p.now().Sub(p.genesis.StartOf(p.latest.FromEpoch))
 	if age > health.MaxSeedAge {
 		return doubt("ask the authorities for a new version of the roster, even with no changes; the network works meanwhile",
-			"the seed of version %d is %d days old, and its juries have been known in advance for as long", p.latest.Version, age/day)
+			"the seed of version %d is %d days old, so it has been known for as long who will sign listings", p.latest.Version, age/day)
 	}
 	return good("under a week old")
 }

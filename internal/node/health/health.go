@@ -101,7 +101,7 @@ func Cause(f Facts) *client.Trouble {
 	case f.UpdateAge > 0 && f.UpdateAge < params.Fresh:
 		return finding("catching_up", "wait a few seconds", "updates are arriving, and the node is fetching what it missed")
 	default:
-		return finding("juries", dropThem, "%d of %d neighbours answer, but no jury is signing: more than half of a jury must be running and honest", s.Heard, all)
+		return finding("juries", dropThem, "%d of %d neighbours answer, but no listings are being signed: more than half of the members drawn to sign them must be running and honest", s.Heard, all)
 	}
 }
 
@@ -227,7 +227,7 @@ func (f Facts) oldSeed() *client.Trouble {
 		return nil
 	}
 	return finding("seed", "ask the authorities whether a quorum of them is still at work",
-		"the newest roster is %d days old: nobody has joined or been dropped since, and its juries are known in advance", age/(24*time.Hour))
+		"the newest roster is %d days old: nobody has joined or been dropped since, and it is known far in advance who will sign listings", age/(24*time.Hour))
 }
 
 func (f Facts) fewAuthorities() *client.Trouble {

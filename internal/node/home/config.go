@@ -46,7 +46,7 @@ type Config struct {
 	// APITokenFile and APIAllowFrom let other machines use the API, and the token also keeps out this one's other users;
 	// nothing about them was measured. They are off because plain clients on loopback are promised the API.
 	// Set one when the API listens beyond loopback, and the token behind a proxy. See journal/operating.md.
-	APITokenFile string   `toml:"api_token_file" comment:"A file, such as 'api.token' in this folder, with a token that clients must show,\neven those on loopback. Make it with: (umask 077; head -c 24 /dev/urandom | base64 > api.token)"`
+	APITokenFile string   `toml:"api_token_file" comment:"A file, such as 'api.token' in this folder, with a token that clients must show,\neven those on loopback. The node and the milter must be able to read it; running.md says how to make one."`
 	APIAllowFrom []string `toml:"api_allow_from" comment:"Clients that need no token, such as ['192.0.2.7', '2001:db8::/32']."`
 
 	// TrustDisk lets a member whose log seems intact start sound. If half do, a power cut with a member away stops denials for

@@ -139,7 +139,10 @@ func (j *job) importRecord(at place) error {
 		return j.refusal()
 	}
 	for _, r := range reportsIn(m) {
-		if r = r.Original(); !j.shelveReport(r, holds(m) == ownMail || j.isUnderFormerKey(r)) {
+		if r = r.Original(); r.Source() == evidence.RenewalMark { // No release took that for true, and no shelf could hold it.
+			continue
+		}
+		if !j.shelveReport(r, holds(m) == ownMail || j.isUnderFormerKey(r)) {
 			return j.refusal()
 		}
 	}

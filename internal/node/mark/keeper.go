@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tallyfold.org/tallyfold/internal/node/disk"
+	"tallyfold.org/tallyfold/internal/node/thrift"
 	"tallyfold.org/tallyfold/internal/node/wal"
 )
 
@@ -112,7 +113,7 @@ func (k *Keeper) note(lengths map[uint64]int64, present uint64, seal uint32) err
 func (k *Keeper) startSync(now time.Time) {
 	file, sync, synced := k.file, k.sync, make(chan error, 1)
 	if sync == nil {
-		sync = (*os.File).Sync
+		sync = func(f *os.File) error { return thrift.Promptly(f.Sync) }
 	}
 	k.file, k.syncedAt, k.synced = nil, now, synced
 	go func() { synced <- errors.Join(sync(file), file.Close()) }()

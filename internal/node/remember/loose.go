@@ -25,6 +25,8 @@ const (
 	maxLoose = 100_000
 	// maxSteps bounds the summaries that a guest's query has a member read, and the notes that any move searches for.
 	maxSteps = 1 << 12
+	// restPerStep is for how long guests cause no move, for each summary that the last read in vain. After a stall all nodes poll, and many lack some.
+	restPerStep = 50 * time.Millisecond
 )
 
 // A span of notes' times includes both ends. The zero span is empty.
@@ -43,7 +45,8 @@ func (s span) with(times span) span {
 }
 
 type loose struct {
-	moving sync.Mutex // It is held throughout moveTo.
+	moving    sync.Mutex // It is held throughout moveTo.
+	restUntil time.Time  // moving guards it.
 
 	mu sync.Mutex // It is never held while the disk is used.
 	// Every note of the store is in notes, or has its time in all, or past leads to it.
@@ -149,6 +152,9 @@ func (s *Store) moveTo(past []rules.Ref, since time.Time, walked bool) bool {
 	l := &s.loose
 	l.moving.Lock()
 	defer l.moving.Unlock()
+	if !walked && since.Before(l.restUntil) {
+		return false
+	}
 	var w walk
 	ways, apart := map[rules.Ref]int{}, 0
 	reach := func(refs []rules.Ref, by int) {
@@ -174,6 +180,7 @@ func (s *Store) moveTo(past []rules.Ref, since time.Time, walked bool) bool {
 		}
 		summary, held := own.find(ref)
 		if !walked && (!held || steps == maxSteps) {
+			l.restUntil = since.Add(time.Duration(steps) * restPerStep)
 			return false
 		}
 		reach(summary.Earlier, by)
@@ -192,6 +199,7 @@ func (s *Store) moveTo(past []rules.Ref, since time.Time, walked bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	maps.DeleteFunc(l.notes, func(hash uint64, at uint32) bool { return at <= tied[hash] })
+	l.restUntil = time.Time{}
 	l.past, l.unsaved = past, l.unsaved || len(tied) > 0 || !slices.Equal(past, l.past)
 	return true
 }

@@ -188,6 +188,26 @@ func TestWhatAHeadLeadsToIsNotPolledFor(t *testing.T) {
 	}
 }
 
+// Each query would otherwise read all the summaries down to the one that is lacking.
+func TestAMemberThatLacksASummaryRestsBeforeItLooksAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAbsence(t)
+		member, other := a.onHead(a.member(1, DefaultBudgetBytes)), a.member(2, DefaultBudgetBytes)
+		a.saw(member, 0, 10)
+		a.add(other, 0, 1, a.began)
+		for i := 1; i < 10; i++ {
+			a.add(member, i, i+1, a.began.Add(time.Duration(i)*time.Second))
+		}
+		lacking := looseAt(t, member)
+		a.add(member, 0, 1, a.began)
+		resting := looseAt(t, member)
+		time.Sleep(5 * time.Second)
+		if rested := looseAt(t, member); lacking != 10 || resting != 10 || rested != 0 {
+			t.Errorf("it gives %d notes, %d once it has the summary, and %d a little later", lacking, resting, rested)
+		}
+	})
+}
+
 func TestLooseNotesThatFindNoRoomAreGivenToo(t *testing.T) {
 	const items = maxLoose + 1000
 	synctest.Test(t, func(t *testing.T) {

@@ -10,6 +10,9 @@ import (
 // Slacken does nothing: only Linux has timer slack.
 func Slacken() {}
 
+// Promptly only makes the call: only Linux has slices.
+func Promptly(sync func() error) error { return sync() }
+
 // UseHugePages does nothing here.
 func UseHugePages(int) {}
 

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"tallyfold.org/tallyfold/internal/node/disk"
+	"tallyfold.org/tallyfold/internal/node/thrift"
 )
 
 // An FS is one flat directory. It must be safe for concurrent use.
@@ -96,7 +97,7 @@ func (d osFS) SyncDir() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Sync(), f.Close())
+	return errors.Join(thrift.Promptly(f.Sync), f.Close())
 }
 
 type osFile struct{ *os.File }

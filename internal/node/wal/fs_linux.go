@@ -4,6 +4,8 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"tallyfold.org/tallyfold/internal/node/thrift"
 )
 
 func (f osFile) Evict() error {
@@ -14,7 +16,7 @@ func (f osFile) Evict() error {
 // Sync does not wait for the file's times.
 func (f osFile) Sync() error {
 	for {
-		if err := unix.Fdatasync(int(f.Fd())); err != unix.EINTR {
+		if err := thrift.Promptly(func() error { return unix.Fdatasync(int(f.Fd())) }); err != unix.EINTR {
 			return os.NewSyscallError("sync "+f.Name(), err)
 		}
 	}

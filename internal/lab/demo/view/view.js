@@ -89,6 +89,7 @@ function verdict(m) {
   if (!flagging && m.reported) return ["", "Only reported", `${reached}, claimed by ${m.count}; a flag takes ${scene.threshold}.`];
   if (!flagging) return ["", "Not listed", `${reached}; a flag takes ${scene.threshold}.`];
   const speed = m.flagged_after ? ` Flagged in ${number(m.flagged_after, 1)} s.` : "";
+  if (!m.count) return ["good", "Flagged", `${reached}.${speed}`]; // There is no count until the lease ends.
   return ["good", "Flagged", `${reached}, counted as ${m.count}${m.spreading ? " so far" : ""}.${speed}`];
 }
 

@@ -99,7 +99,7 @@ function showCertificate(certificate) {
   const { count, counted_in, jurors, voters, update } = certificate;
   say($("why-count"), `${plural(count, "holder")} in epoch ${number(counted_in)}. A listing takes ${number(status.threshold)}.`);
   say($("why-evidence"), evidenceOf(certificate)[1]);
-  say($("why-jury"), `${voters.length} of the ${jurors} jurors of epoch ${number(update.epoch)}.`);
+  say($("why-jury"), `${voters.length} of the ${jurors} members drawn to sign in epoch ${number(update.epoch)}.`);
   say($("why-signers"), `Peers ${voters.toSorted((a, b) => a - b).join(", ")}`);
   $("why-facts").hidden = false;
 }

@@ -100,7 +100,6 @@ function showFacts(s) {
   say($("protocol"), [`up to ${s.protocol}`, ...spoken].join("; "));
   say($("followers"), number(s.followers));
   say($("threshold"), plural(s.threshold, "holder"));
-  say($("roles"), s.roles.join(", ") || "none");
   say($("held"), plural(s.held, "item"));
   say($("tallied"), plural(s.tallied_reports, "report"));
 }

@@ -10,6 +10,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -56,12 +57,61 @@ func (p *Plane) watchMates() {
 		e.Missed = missed
 		p.saveStatement()
 	}
-	if p.seeksWitness() {
+	p.confirmEnding()
+	if p.seeksBystander() {
 		p.pollStreams()
 	}
 }
 
-func (p *Plane) seeksWitness() bool { return p.era().Missed != Never && p.era().steady() > p.floor() }
+// An ending is the Missed of the last version, while that is withheld. Peers that were cut off in its last seconds can go on
+// saving reports under it, and only their new mates would miss them. So it stands only if all of those are there by some time.
+type ending struct {
+	missed uint64
+	by     time.Duration
+}
+
+// matesHeardAt returns when the mate was last heard that has been silent longest.
+func (p *Plane) matesHeardAt() time.Duration {
+	at := p.now.Mono
+	for _, l := range p.streams {
+		if l.mate {
+			at = min(at, max(l.heardAt, p.adoptedAt))
+		}
+	}
+	return at
+}
+
+func (p *Plane) confirmEnding() {
+	greeted := func(l *link) bool { return !l.mate || l.server != nil }
+	if eras := p.statement.Eras; p.ending.missed != Never && p.now.Mono <= p.ending.by && lo.EveryBy(p.streams, greeted) {
+		eras[len(eras)-2].Missed, p.ending.missed = p.ending.missed, Never
+		p.saveStatement()
+	}
+}
+
+// stoodBy returns the first epoch from which all that a former version saved has been handed over, whatever disks were lost since.
+// That takes the word of every member that still has its disk, and each committee must have one.
+func (p *Plane) stoodBy(h hearing, v *rules.Version) (from uint64) {
+	for index := range v.Layout.Committees() {
+		bystanders := 0
+		for _, id := range v.Layout.Members(index) {
+			s, heard := h[id]
+			if !heard {
+				return Never
+			}
+			e := s.Under(v.Roster)
+			if wiped := s.Lost > p.floor() && e.Past == Never && s.Released < e.Version; !wiped {
+				from, bystanders = max(from, e.steady()), bystanders+1
+			}
+		}
+		if bystanders == 0 {
+			return Never
+		}
+	}
+	return from
+}
+
+func (p *Plane) seeksBystander() bool { return p.era().Missed != Never && p.era().steady() > p.floor() }
 
 // pollStreams calls for Levels ever more seldom, since a loss may last for a whole window.
 func (p *Plane) pollStreams() {
@@ -73,8 +123,8 @@ func (p *Plane) pollStreams() {
 	}
 }
 
-// takeWitness lowers the statement once the whole path is Level. The witness is all of that path, or any one mate if all are heard.
-func (p *Plane) takeWitness(e *Era, floor uint64) {
+// takeBystander lowers the statement once the whole path is Level. The bystander is all of that path, or any one mate if all are heard.
+func (p *Plane) takeBystander(e *Era, floor uint64) {
 	mates := p.matesSince(p.missedAt)
 	if mates.whole() { // They have come back with their disks.
 		e.Missed = min(e.Missed, max(floor, mates.lost))
@@ -83,15 +133,15 @@ func (p *Plane) takeWitness(e *Era, floor uint64) {
 	if !whole {
 		return
 	}
-	witnessed := func(from func(Era) uint64) uint64 {
+	seen := func(from func(Era) uint64) uint64 {
 		steady := func(e Era) uint64 { return max(floor, from(e), e.steady()) }
 		byMate, byPath := lo.Min(epochsOf(mates.eras, steady)), lo.Max(epochsOf(path, steady))
 		return min(lo.Ternary(mates.whole(), byMate, Never), lo.Ternary(len(path) > 0, byPath, Never))
 	}
 	if e.Own > floor && p.seat.Sizes().Hops == 1 { // Otherwise the path only carries, and has inherited nothing for this committee.
-		e.Past = min(e.Past, witnessed(pastOf))
+		e.Past = min(e.Past, seen(pastOf))
 	}
-	e.Own = min(e.Own, witnessed(ownOf))
+	e.Own = min(e.Own, seen(ownOf))
 	// What a mate has lost is back from its signers, if those have lost nothing.
 	e.Missed = min(e.Missed, max(floor, mates.vouches(ownOf), lo.Max(epochsOf(path, ownOf))))
 }
