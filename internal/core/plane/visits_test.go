@@ -12,6 +12,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // city has three committees of twelve, and a report from each peer.
@@ -44,18 +45,28 @@ func TestFullMachinesVisitOnlyThoseWhoLeftInNumbers(t *testing.T) {
 	w.await("a visit to the one", 30*time.Second, func() bool { return w.anyVisits(alone) })
 }
 
-func TestANewcomerVisitsNobodyWhileTheOthersMayBeDealing(t *testing.T) {
-	w, mail := city(t)
-	key := sig.FromSeed([32]byte{36})
+// join begins a version with one more member, and starts that.
+func (w *world) join() *node {
+	newcomer := &node{w: w, id: roster.ID(len(w.nodes)), log: &rulestest.Log{}}
+	key := sig.FromSeed([32]byte{byte(newcomer.id)})
 	w.Founded.Keys = append(w.Founded.Keys, key)
 	w.reseed(func(d *roster.Draft) { d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400") })
-	newcomer := &node{w: w, id: 36, log: &rulestest.Log{}}
 	w.nodes = append(w.nodes, newcomer)
 	w.start(newcomer.id, plane.Intact)
-	visits := func() bool { return len(newcomer.Visits()) > 0 }
-	if w.within(2*w.Genesis.Epoch-time.Second, visits) {
-		t.Errorf("it visits %v", newcomer.Visits())
+	return newcomer
+}
+
+func TestANewcomerFetchesNoRowsByVisitsWhileTheOthersMayBeDealing(t *testing.T) {
+	w, mail := city(t)
+	newcomer := w.join()
+	w.tamper = func(from, to roster.ID, m wire.Message) []wire.Message {
+		if hello, err := plane.ReadHello(m.Body); from == newcomer.id && m.Kind == wire.Hello && err == nil && !hello.Bare && slices.Contains(newcomer.Visits(), to) {
+			t.Errorf("it visits peer %d for rows", to)
+		}
+		return []wire.Message{m}
 	}
+	w.run(2*w.Genesis.Epoch - time.Second)
+	w.tamper = nil
 	w.run(20 * time.Second)
 	for _, r := range mail[:9] {
 		w.wantWhole(newcomer.id, r)

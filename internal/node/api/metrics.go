@@ -35,7 +35,7 @@ func (s *server) metrics(*http.Request) (any, error) {
 	add("gauge", "tempo", "How many times longer than usual ticks and turns are.", status.Tempo)
 	add("gauge", "tallied_reports", "Others' reports that it keeps as a member.", status.TalliedReports)
 	add("gauge", "budget_used", "The share of its disk budget that reports take.", status.BudgetUsed)
-	add("gauge", "catching_up", "1 while, as a member, it signs no count.", bit(status.CatchingUp))
+	add("gauge", "catching_up", "1 while, as a member, it may lack saved reports.", bit(status.CatchingUp))
 	add("gauge", "log_damaged", "1 if its log was found damaged.", bit(status.LogDamaged))
 	add("gauge", "disk_failed", "1 if its disk has failed, or hangs.", bit(status.DiskError != "" || status.Cause != nil && status.Cause.Topic == "disk"))
 	add("gauge", "update_lag_seconds", "How late the newest update came by this node's clock; negative if that is slow.", float64(status.UpdateLagMS)/1000)

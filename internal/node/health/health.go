@@ -48,6 +48,8 @@ type Facts struct {
 	PastUnsaved error
 	// Awaited has the silent mates of a member that is catching up.
 	Awaited []roster.ID
+	// Inheriting says that it is catching up until a roster version's hand-over ends.
+	Inheriting bool
 	// LostUntil is the last epoch in which reports count that its whole committee may have lost.
 	LostUntil uint64
 }

@@ -34,6 +34,7 @@ func TestFindings(t *testing.T) {
 		"outgrown its counting": func(f *Facts) {
 			f.InForce = n.Next(20, func(d *roster.Draft) { d.Window = roster.Window{Seconds: 600_000, DailyMail: 300_000} }).Roster
 		},
+		"still being handed over":      func(f *Facts) { f.Inheriting = true },
 		"8 days old":                   func(f *Facts) { f.Now = f.Now.Add(8 * 24 * time.Hour) },
 		"the disk has failed":          func(f *Facts) { stale(f, 29); f.Status.DiskError = "full" },
 		"run an older tallyfold":       func(f *Facts) { stale(f, 0); f.OldestProtocol, f.Status.Protocol = 3, 3 },
