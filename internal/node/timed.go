@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/link"
 	"tallyfold.org/tallyfold/internal/node/stopwatch"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -18,7 +19,7 @@ func (n *node) openStopwatch() (closeFile func() error, err error) {
 	if os.Getenv(stopwatch.Env) == "" {
 		return func() error { return nil }, nil
 	}
-	file, err := os.OpenFile(filepath.Join(n.home.Dir, stopwatch.FileName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	file, err := disk.OpenOrMake(filepath.Join(n.home.Dir, stopwatch.FileName), os.O_WRONLY|os.O_APPEND)
 	if err != nil {
 		return nil, err
 	}

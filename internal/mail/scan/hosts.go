@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -67,7 +66,7 @@ func (s *Scanner) note(file string, list any) error {
 		return nil
 	}
 	text, _ := json.Marshal(list) // Names and addresses always encode.
-	return errors.Join(os.MkdirAll(s.config.StateDir, 0o700), disk.Write(filepath.Join(s.config.StateDir, file), text, disk.Secret))
+	return errors.Join(disk.MakeSecretDir(s.config.StateDir), disk.Write(filepath.Join(s.config.StateDir, file), text, disk.Secret))
 }
 
 // recall finds nothing in a folder that is another user's.

@@ -48,7 +48,7 @@ func OS(dir string) FS { return osFS(dir) }
 type osFS string
 
 func (d osFS) List() ([]string, error) {
-	if err := os.MkdirAll(string(d), 0o700); err != nil {
+	if err := disk.MakeSecretDir(string(d)); err != nil {
 		return nil, err
 	}
 	// The directory's own name has to survive a crash too.
