@@ -4,9 +4,13 @@
 
 Until the members of a version have inherited, tallies rest on the word of half of each former committee. In that scene versions come every 40 s, and on five cores only the first hand-over had time to end. Three things could then leave tallies stale for a window. None made one low.
 
+## Members were ready too soon (fixed)
+
+Among seven, three lost `data/` as a version began, and a fourth once all were ready. Every report came back, but four had then lost their word on the last version. `ready` now waits for [the end of the hand-over](../the-end-of-a-hand-over.md).
+
 ## A committee released too soon (fixed)
 
-It dropped its rows before slower committees had inherited them. We played the scene again after that mend, and no member had released anything, so that run says nothing of the mend. But 92% of the last 1,539 tallies were stale.
+It dropped its rows before slower committees had inherited them. A release now waits for that same end. Our first mend waited only for neighbours. We played the scene again after that mend, and no member had released anything, so that run says nothing of the mend. But 92% of the last 1,539 tallies were stale.
 
 ## Most of a former committee were wiped (narrowed)
 
