@@ -36,6 +36,9 @@ func (p *Peer) spool(t *term, report evidence.Report) error {
 	if p.plane.Holds(report.Item, t.rules.EpochOf(report), sameSource) {
 		return nil
 	}
+	if dated := t.rules.EpochOf(report); !p.plane.Keeps(dated) {
+		return p.checkKept(dated)
+	}
 	return p.admit(func() bool { return p.keep(report) })
 }
 
@@ -43,12 +46,24 @@ func (p *Peer) spool(t *term, report evidence.Report) error {
 func (p *Peer) spoolClaim(item evidence.Item, date time.Time) bool {
 	v, claim := p.counted.rules, evidence.Report{Item: item, Holder: p.self}
 	dated := p.cfg.Genesis.EpochAt(date)
-	if dated == 0 || dated+v.Reach()+rules.MaxLate <= p.now.Epoch || v.CheckAccepted(claim) != nil || p.holds(item, dated) {
+	if p.countsNoMore(dated) || !p.plane.Keeps(dated) || v.CheckAccepted(claim) != nil || p.holds(item, dated) {
 		return true
 	}
 	// If the peer has been dropped, any key will do until it is back, and signs the claim anew.
 	claim.Evidence = v.NewClaim(cmp.Or(p.counted.seat.Key, p.cfg.Keys[0]), item, p.self, date)
 	return p.keep(claim)
+}
+
+func (p *Peer) countsNoMore(dated uint64) bool {
+	return dated == 0 || dated+p.counted.rules.Reach()+rules.MaxLate <= p.now.Epoch
+}
+
+// checkKept refuses a late report for good, if it could still count but has no shelf left. Trying it again would hold up all behind it.
+func (p *Peer) checkKept(dated uint64) error {
+	if p.plane.Keeps(dated) || p.countsNoMore(dated) {
+		return nil
+	}
+	return fmt.Errorf("it came in epoch %d, whose reports have left the window, and this node has had to drop them for lack of room", dated)
 }
 
 // keep logs a report. It is sent unless it is outside the sample, or its ticket is twice too high for a proof of a count that is already listed.

@@ -53,7 +53,7 @@ func (p *Plane) takeKnown(l *link, lane Lane, t *table, known *row, marks Marks)
 		return true
 	}
 	if marks.has(Own) && marks&ToKeepers&^known.marks != 0 { // Only its holder can send a report further.
-		if report, _ := p.report(t, known); p.seat.Rules.RelayOf(report.Holder) != l.id {
+		if report, intact := p.report(t, known); !intact || p.seat.Rules.RelayOf(report.Holder) != l.id {
 			marks &^= Own
 		}
 	}

@@ -36,8 +36,8 @@ func (p *Plane) detour() {
 				continue
 			}
 			p.work -= 8 * skipWork
-			if marks := p.detourOf(t.row(t.detoured)); marks != 0 {
-				p.mark(t, t.find(t.row(t.detoured).name), marks)
+			if marks := p.detourOf(t.row(t.detoured)); marks != 0 && !p.mark(t, t.find(t.row(t.detoured).name), marks) {
+				break // The disk is behind, so it is tried again in the next beat.
 			}
 		}
 	}
@@ -121,8 +121,8 @@ func (p *Plane) shareDetoured() {
 		}
 		switch listed := p.Listed(d.item, d.epoch); {
 		case shared || len(holders) > listed && (listed == 0 || d.recount):
-			for _, r := range p.keptRows(d.item) {
-				p.mark(r.table, r.table.find(r.name), Shared|Slow)
+			if !lo.EveryBy(p.keptRows(d.item), func(r keptRow) bool { return p.mark(r.table, r.table.find(r.name), Shared|Slow) }) {
+				p.detoured.Set(p.now.Mono+beat, d)
 			}
 		case len(holders) > listed: // The home may be about to recount it.
 			p.detoured.Set(p.now.Mono+p.seat.EpochLength()*3/4, detoured{d.item, d.epoch, true})

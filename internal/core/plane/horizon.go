@@ -24,7 +24,10 @@ func (p *Plane) Expire(surely uint64) {
 	}
 }
 
-// horizon returns the first epoch to keep. The shelves before the window have a budget of the index. On a tight disk one goes each time.
+// Keeps says whether the peer still has a shelf for reports of some date, or would make one.
+func (p *Plane) Keeps(dated uint64) bool { return dated >= p.oldest }
+
+// horizon returns the first epoch to keep. The shelves before the window have a budget of the index. As many go as make the disk tight.
 func (p *Plane) horizon(surely uint64) uint64 {
 	reach := p.seat.Rules.Reach()
 	first := rules.Before(surely, reach+rules.MaxLate)
@@ -33,12 +36,14 @@ func (p *Plane) horizon(surely uint64) uint64 {
 	for _, t := range p.tables[:window] {
 		over += p.Shelves.KeptOn(t.epoch)
 	}
-	for i, t := range p.tables[:window] {
-		crowded := over > 0 || i == 0 && p.takes(tight)
+	overBytes := p.Shelves.Bytes() - p.Budget/8*tight
+	for _, t := range p.tables[:window] {
+		crowded := over > 0 || overBytes >= 0
 		if t.epoch >= first && (!crowded || p.isOwed(t)) {
 			break
 		}
 		first, over = max(first, t.epoch+1), over-p.Shelves.KeptOn(t.epoch)
+		overBytes -= int64(p.Shelves.End(t.epoch))
 	}
 	return first
 }

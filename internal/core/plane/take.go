@@ -16,7 +16,7 @@ import (
 func (p *Plane) Take(now role.Moment, from roster.ID, m wire.Message) (work params.Work, honest bool) {
 	p.now = now
 	switch l := p.links[from]; {
-	case m.Version != p.version():
+	case m.Version != p.version(), p.repairing && m.Kind != wire.Answer: // Nothing would drain the rest.
 		return 0, true
 	case !m.Routed && (l == nil || !l.up):
 		return 0, true

@@ -1,6 +1,7 @@
 package plane_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -37,6 +38,20 @@ type world struct {
 	budget int64
 	// full says that all machines are.
 	full bool
+	// refuses, if set, says which files a peer's disk is too far behind to take more of.
+	refuses func(id roster.ID, name string) bool
+}
+
+type refusingLog struct {
+	*rulestest.Log
+	n *node
+}
+
+func (l refusingLog) AppendFile(name string, bytes []byte) error {
+	if refuses := l.n.w.refuses; refuses != nil && refuses(l.n.id, name) {
+		return errors.New("the disk is far behind")
+	}
+	return l.Log.AppendFile(name, bytes)
 }
 
 type node struct {
@@ -101,7 +116,7 @@ func (n *node) moment() role.Moment {
 func (w *world) start(id roster.ID, how plane.Start) {
 	w.kill(id)
 	n := w.nodes[id]
-	n.disk, n.started, n.linked, n.tallies = store.New(n.log), w.elapsed, map[roster.ID]bool{}, map[uint64]plane.Tally{}
+	n.disk, n.started, n.linked, n.tallies = store.New(refusingLog{n.log, n}), w.elapsed, map[roster.ID]bool{}, map[uint64]plane.Tally{}
 	if err := n.disk.Replay(func(wire.Message, store.Ref) {}); err != nil {
 		w.Fatal(err)
 	}

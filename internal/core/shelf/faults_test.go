@@ -164,14 +164,25 @@ func sum(lengths map[string]int64) (all int64) {
 	return all
 }
 
-func TestARewriteWaitsForADiskThatGivesErrors(t *testing.T) {
+func TestAShelfThatCannotBeReadFailsTheDiskAndLosesNothing(t *testing.T) {
 	log, m := filled(300)
 	failing := &unreadable{Log: log}
-	s, all := open(failing), func(shelf.Record) bool { return true }
-	if failing.err = errors.New("input/output error"); s.Rewrite(0, all) {
+	disk, all := store.New(failing), func(shelf.Record) bool { return true }
+	s := rulestest.Must(shelf.Open(disk))
+	disk.MoveMark()
+	disk.StartSync(0)
+	if failing.err = errors.New("permission denied"); s.Rewrite(0, all) {
 		t.Fatal("it is done with a shelf that it could not read")
 	}
+	disk.EndSync(nil)
+	if _, failure := disk.Durable(); !errors.Is(failure, failing.err) {
+		t.Errorf("the disk's failure is %v", failure)
+	}
 	failing.err = nil
+	s = open(failing)
+	if err := m.differs(s); err != nil || s.Damaged() {
+		t.Errorf("after a start, damaged: %v; %v", s.Damaged(), err)
+	}
 	m.rewrite(0, all)
 	if done := s.Rewrite(0, all); !done || m.differs(open(log)) != nil {
 		t.Errorf("done: %v; %v", done, m.differs(open(log)))

@@ -1,5 +1,10 @@
 package store
 
+import (
+	"cmp"
+	"fmt"
+)
+
 // Files are append-only files on the disk of a Log, which its syncs cover. Package shelf gives them their meaning.
 //
 // A crash leaves them all as they were at one moment, which is no earlier than the start of the last sync that succeeded.
@@ -9,7 +14,7 @@ type Files interface {
 	OpenFiles() (lengths map[string]int64, secret []byte, damaged bool, err error)
 	// AppendFile copies all of the bytes or none, and makes the file if there is none.
 	AppendFile(name string, bytes []byte) error
-	// ReadFile reads what was appended, synced or not. It checks nothing.
+	// ReadFile reads what was appended, synced or not. It checks nothing. An error fails the Disk, so first wait out any that may pass.
 	ReadFile(name string, offset int64, into []byte) error
 	// RemoveFile ends a file.
 	RemoveFile(name string)
@@ -38,4 +43,13 @@ func (f countedFiles) AppendFile(name string, bytes []byte) error {
 		f.disk.MoveMark()
 	}
 	return nil
+}
+
+// ReadFile takes an error for no damage, since the bytes may all be there. Nothing more is written, so the next start finds them as they were.
+func (f countedFiles) ReadFile(name string, offset int64, into []byte) error {
+	err := f.Files.ReadFile(name, offset, into)
+	if err != nil {
+		f.disk.err = cmp.Or(f.disk.err, fmt.Errorf("a shelf cannot be read; mend that file's owner, or the disk, then restart: %w", err))
+	}
+	return err
 }

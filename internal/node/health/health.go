@@ -79,7 +79,7 @@ func Cause(f Facts) *client.Trouble {
 	case !s.Stale && !hangs:
 		return nil
 	case s.DiskError != "":
-		return finding("disk", "free some space, and restart the node", "the disk has failed, so the list cannot be kept: %s", s.DiskError)
+		return finding("disk", "free some space, unless the error names another cause, and restart the node", "the disk has failed, so the list cannot be kept: %s", s.DiskError)
 	case hangs:
 		return finding("disk", "look for the disk's errors in the kernel's log, and for a lack of descriptors", "the disk has not finished a write in %v", f.Syncing.Round(time.Second))
 	case required > s.Protocol:
