@@ -29,12 +29,3 @@ func (v *Version) EntryAt(counted Entry, oldest, juryEpoch uint64) Entry {
 	}
 	return entryOf(counted.Item, heldIn, counted.Count, juryEpoch)
 }
-
-// Lately returns the rules for a report that is to be renewed. It too may be from any time before the version.
-func (v *Version) Lately(r evidence.Report) *Version { return v.takingFrom(v.EpochOf(r.Original())) }
-
-func (v *Version) takingFrom(epoch uint64) *Version {
-	late := *v
-	late.judged = max(1, epoch)
-	return &late
-}
