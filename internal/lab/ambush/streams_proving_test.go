@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -48,11 +47,8 @@ func TestASlowCampaignOfDrawnClaimsIsListedAcrossVersions(t *testing.T) {
 	w.wantListed(item, 4, 4)
 }
 
-// Each third in turn goes back to a backup from before the listing. In the end no juror can tell the item from one that was never listed.
+// Each third in turn goes back to a backup from before the listing. In the end only the summaries tell the item from one that was never listed.
 func TestRestoresInTurnRepeatNoListing(t *testing.T) {
-	if knownbug.Open(t, "U260", `listed again, with no new copy`) {
-		return
-	}
 	w := newTown(t, 6, 10*time.Second, withAnHour)
 	item, all := w.item(evidence.Claim), w.Roster.IDs()
 	backups := w.backUp(all)
