@@ -253,6 +253,24 @@ func TestASaveSucceedsOnlyOnceItIsOnDisk(t *testing.T) {
 	}
 }
 
+// The Pyzor port reads each request into the slice of the last.
+func TestASaveVouchesOnlyForTheItemsThatItWasGiven(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, n := newInlet()
+		n.synced = make(chan struct{})
+		go in.Run(t.Context())
+		items, done := []evidence.Item{item(1)}, make(chan error)
+		in.Save(items, 0, func(err error) { done <- err })
+		items[0] = item(3)
+		close(n.synced)
+		first := <-done
+		in.Save(items, 0, func(err error) { done <- err })
+		if second := <-done; first != nil || second != nil || !slices.Contains(n.observed, item(3)) {
+			t.Errorf("the saves say %v and %v, and the peer has %q", first, second, n.observed)
+		}
+	})
+}
+
 func TestAFollowerSaysThatItSavesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		in, n := newInlet()
