@@ -11,8 +11,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 var storages = map[string]string{
@@ -114,18 +112,58 @@ func TestASweepLeavesWhatItsReaderHasAppended(t *testing.T) {
 	})
 }
 
+// The recipe is for the folder Junk alone.
 func TestASweepLeavesWhatItsReaderHasFetchedThoughDovecotHasNoRecipe(t *testing.T) {
+	inEachStorage(t, []string{"ada", "bram", "chloe", "dev"}, func(t *testing.T, s sweptSite) {
+		spam := letter("cheap.example", 0, pitch)
+		message := s.scanned("spam", spam)
+		for _, user := range []string{"ada", "dev"} { // A filter puts theirs there.
+			s.doveadm("", "mailbox", "create", "-u", user, "Spam")
+			s.doveadm(message, "save", "-u", user, "-m", "Spam")
+		}
+		s.do("ada", "SELECT Spam", "MOVE * INBOX") // Before any sweep has seen it.
+		for _, user := range []string{"bram", "chloe", "dev"} {
+			s.doveadm(message, "save", "-u", user)
+		}
+		s.site.tallyfold(spam, "report", "--spam")
+		s.sweep(3, "ada/INBOX/spam bram/Spam/spam chloe/Spam/spam dev/Spam/spam dev/Spam/spam", "--junk", "Spam")
+		s.do("bram", "SELECT Spam", `STORE * -FLAGS (TallyfoldSwept TallyfoldWasJunk)`, "MOVE * INBOX") // As some programs do.
+		s.sweep(0, "ada/INBOX/spam bram/INBOX/spam chloe/Spam/spam dev/Spam/spam dev/Spam/spam", "--junk", "Spam")
+		if said, _ := s.trySweep("--junk", "Spam"); !strings.Contains(said, "ada: left 1") || !strings.Contains(said, "imapsieve_mailbox2_from") {
+			t.Errorf("it says: %s", said)
+		}
+	})
+}
+
+func TestASweepTellsAnAccountFromItsCopy(t *testing.T) {
+	inEachStorage(t, []string{"ada", "bram"}, func(t *testing.T, s sweptSite) {
+		spam := letter("cheap.example", 0, pitch)
+		messages := map[string]string{"spam": s.scanned("spam", spam), "letter": s.scanned("letter", letter("friend.example", 0, news))}
+		s.doveadm(messages["spam"], "save", "-u", "ada")
+		home := func(user string) string { return strings.TrimSpace(s.doveadm("", "user", "-f", "home", user)) }
+		if output, err := run(t, "", "/bin/cp", "-a", home("ada")+"/.", home("bram")); err != nil {
+			t.Fatal(err, output)
+		}
+		for user, order := range map[string][]string{"ada": {"spam", "letter"}, "bram": {"letter", "spam"}} {
+			for _, name := range order {
+				s.doveadm(messages[name], "save", "-u", user)
+			}
+		}
+		before := s.contents()
+		s.site.tallyfold(spam, "report", "--spam")
+		s.sweep(4, "ada/INBOX/letter ada/Junk/spam ada/Junk/spam bram/INBOX/letter bram/Junk/spam bram/Junk/spam")
+		s.site.tallyfold(spam, "report", "--undo")
+		s.sweep(4, before)
+	})
+}
+
+func TestASweepMakesJunkThoughThatIsAParentAlready(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "U250", `ada/Junk/spam`) {
-		return
-	}
-	s := startSweptSite(t, storages["maildir"], []string{"ada"})
-	spam := letter("cheap.example", 0, pitch)
-	s.doveadm("", "mailbox", "create", "-u", "ada", "Junk")
-	s.doveadm(s.scanned("spam", spam), "save", "-u", "ada", "-m", "Junk")
-	s.doveadm("", "move", "-u", "ada", "INBOX", "mailbox", "Junk", "all") // That runs no Sieve script.
+	s, spam := startSweptSite(t, storages["maildir"], []string{"ada"}), letter("cheap.example", 0, pitch)
+	s.doveadm("", "mailbox", "create", "-u", "ada", "Junk.Old")
+	s.doveadm(s.scanned("spam", spam), "save", "-u", "ada")
 	s.site.tallyfold(spam, "report", "--spam")
-	s.sweep(0, "ada/INBOX/spam")
+	s.sweep(1, "ada/Junk/spam")
 }
 
 func TestASweepTakesOddNamesAndOddMail(t *testing.T) {

@@ -69,6 +69,9 @@ Run it each minute, on the node's machine, as a user who may run doveadm. It pri
 				fmt.Fprintf(out, "%s: %s to %s: queue_id=%s message_id=%s\n", m.User, verb, m.To, m.QueueID, m.MessageID)
 			}
 		}
+		s.Warn = func(user string, messages int) {
+			cmd.PrintErrf("%s: left %d in INBOX that the reader may have fetched from %s. To tell, Dovecot needs our recipe for that folder (imapsieve_mailbox2_from); see docs/spam.md.\n", user, messages, s.Junk)
+		}
 		return s.Run(cmd.Context(), copies)
 	}
 	return cmd

@@ -45,6 +45,8 @@ type Sweeper struct {
 	DryRun  bool
 	// Tell is given each move once it is made, or would be, one at a time.
 	Tell func(Move)
+	// Warn is told of spam that is left alone, since its reader may have chosen to keep it.
+	Warn func(user string, messages int)
 }
 
 // identity takes both ids. A sender chooses the one, and Postfix uses the other again.
@@ -58,6 +60,19 @@ func identityOf(queueID, messageID string) identity {
 
 // deliveries has the node's copies.
 type deliveries map[identity]client.Copy
+
+// deliveriesOf has no opinion on two that differ, and that have the same ids.
+func deliveriesOf(copies []client.Copy) deliveries {
+	d := deliveries{}
+	for _, c := range copies {
+		id := identityOf(c.QueueID, c.MessageID)
+		if earlier, has := d[id]; has && earlier.Now != c.Now {
+			c.Now = ""
+		}
+		d[id] = c
+	}
+	return d
+}
 
 var queueIDs = regexp.MustCompile(`\sid\s+([\w-]+)`)
 
@@ -73,12 +88,12 @@ func (d deliveries) of(m stored) (c client.Copy) {
 
 // Run makes the moves that the node's copies call for. If it fails for one user, it goes on to the next.
 func (s Sweeper) Run(ctx context.Context, copies []client.Copy) error {
-	known := deliveries(lo.KeyBy(copies, func(c client.Copy) identity { return identityOf(c.QueueID, c.MessageID) }))
+	known := deliveriesOf(copies)
 	week := []string{"savedsince", "8d"} // The node then forgets a copy.
 	return errors.Join(
 		s.noteJunk(ctx, known, slices.Concat(s.newInJunk(), week)),
-		s.moveAll(ctx, known, client.NotSpam, slices.Concat([]string{"mailbox", s.Junk}, swept, week), inbox, s.bringBack),
-		s.moveAll(ctx, known, client.Spam, slices.Concat([]string{"mailbox", inbox}, untouched, week), s.Junk, s.putAway),
+		s.emptyJunk(ctx, known, slices.Concat([]string{"mailbox", s.Junk}, swept, week)),
+		s.fillJunk(ctx, known, slices.Concat([]string{"mailbox", inbox}, untouched, week)),
 		ctx.Err(),
 	)
 }
@@ -98,7 +113,7 @@ func (s Sweeper) noteJunk(ctx context.Context, known deliveries, query []string)
 	}
 	found, err := s.Dovecot.search(ctx, query...)
 	found = lo.Filter(found, func(m stored, _ int) bool { return known.of(m).QueueID != "" })
-	return errors.Join(err, inBatches(ctx, found, func(ctx context.Context, user string, messages []stored) error {
+	return errors.Join(err, s.inBatches(ctx, found, func(ctx context.Context, user string, messages []stored) error {
 		return s.Dovecot.flag(ctx, "add", user, wasJunk, only(messages))
 	}))
 }
@@ -106,12 +121,26 @@ func (s Sweeper) noteJunk(ctx context.Context, known deliveries, query []string)
 // action changes some messages of one folder.
 type action func(ctx context.Context, user string, messages []stored) error
 
-// moveAll moves the messages that fit a query, and of which the node now says so.
-func (s Sweeper) moveAll(ctx context.Context, known deliveries, now string, query []string, to string, move action) error {
+// find returns the messages that fit a query, and of which the node now says so.
+func (s Sweeper) find(ctx context.Context, known deliveries, now string, query []string) ([]stored, error) {
 	found, err := s.Dovecot.search(ctx, query...)
-	found = lo.Filter(found, func(m stored, _ int) bool { return known.of(m).Now == now })
+	return lo.Filter(found, func(m stored, _ int) bool { return known.of(m).Now == now }), err
+}
+
+func (s Sweeper) emptyJunk(ctx context.Context, known deliveries, query []string) error {
+	found, err := s.find(ctx, known, client.NotSpam, query)
+	return errors.Join(err, s.moveAll(ctx, known, found, inbox, s.bringBack))
+}
+
+func (s Sweeper) fillJunk(ctx context.Context, known deliveries, query []string) error {
+	found, err := s.find(ctx, known, client.Spam, query)
+	found, unsure := s.neverInJunk(ctx, known, found)
+	return errors.Join(err, unsure, s.moveAll(ctx, known, found, s.Junk, s.putAway))
+}
+
+func (s Sweeper) moveAll(ctx context.Context, known deliveries, found []stored, to string, move action) error {
 	var telling sync.Mutex
-	return errors.Join(err, inBatches(ctx, found, func(ctx context.Context, user string, messages []stored) error {
+	return s.inBatches(ctx, found, func(ctx context.Context, user string, messages []stored) error {
 		if !s.DryRun {
 			if err := move(ctx, user, messages); err != nil {
 				return err
@@ -123,21 +152,23 @@ func (s Sweeper) moveAll(ctx context.Context, known deliveries, now string, quer
 			s.Tell(Move{user, to, known.of(m).Delivery})
 		}
 		return nil
-	}))
+	})
 }
 
 // inBatches finishes those in hand once ctx is done, since a doveadm that is killed may leave a message in both folders.
-func inBatches(ctx context.Context, found []stored, act action) error {
-	found = lo.UniqBy(found, func(m stored) [2]string { return [2]string{m.Folder, m.UID} }) // Two patterns may name one user, and two users share an inbox.
-	folders := lo.PartitionBy(found, func(m stored) string { return m.Folder })
+// Folders with one id take turns, since they may be one.
+func (s Sweeper) inBatches(ctx context.Context, found []stored, act action) error {
+	folders := lo.PartitionBy(s.Dovecot.distinct(ctx, found), func(m stored) string { return m.FolderID })
 	failures := make([]error, len(folders))
 	var actors errgroup.Group
 	actors.SetLimit(usersAtOnce)
-	for i, ofOne := range folders {
+	for i, sameID := range folders {
 		actors.Go(func() error {
-			for some := range slices.Chunk(ofOne, messagesAtOnce) {
-				if ctx.Err() == nil {
-					failures[i] = errors.Join(failures[i], act(context.WithoutCancel(ctx), some[0].User, some))
+			for _, ofOne := range lo.PartitionBy(sameID, func(m stored) string { return m.User }) {
+				for some := range slices.Chunk(ofOne, messagesAtOnce) {
+					if ctx.Err() == nil {
+						failures[i] = errors.Join(failures[i], act(context.WithoutCancel(ctx), some[0].User, some))
+					}
 				}
 			}
 			return nil
@@ -145,12 +176,6 @@ func inBatches(ctx context.Context, found []stored, act action) error {
 	}
 	_ = actors.Wait() // None fails.
 	return errors.Join(failures...)
-}
-
-// only names its folder by an id, since doveadm takes a * in a user's name for a wildcard.
-func only(messages []stored) []string {
-	uids := lo.Map(messages, func(m stored, _ int) string { return m.UID })
-	return []string{"mailbox-guid", messages[0].Folder, "uid", strings.Join(uids, ",")}
 }
 
 func (s Sweeper) putAway(ctx context.Context, user string, messages []stored) error {
@@ -172,10 +197,5 @@ func (s Sweeper) bringBack(ctx context.Context, user string, messages []stored) 
 	if err := s.Dovecot.move(ctx, user, inbox, slices.Concat(only(messages), swept)); err != nil {
 		return err
 	}
-	query := []string{"mailbox", inbox, "keyword", Keyword, "("}
-	for _, m := range messages {
-		query = append(query, "guid", m.GUID, "or")
-	}
-	query[len(query)-1] = ")"
-	return s.Dovecot.flag(ctx, "remove", user, Keyword+" "+wasJunk, query)
+	return s.Dovecot.flag(ctx, "remove", user, Keyword+" "+wasJunk, append([]string{"mailbox", inbox, "keyword", Keyword}, byGUID(messages)...))
 }

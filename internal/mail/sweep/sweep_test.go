@@ -30,3 +30,15 @@ func TestAStoredMessageIsKnownByBothItsIDs(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoMessagesWithTheSameIDsAreMovedOnlyIfTheyAgree(t *testing.T) {
+	for nows, want := range map[string]string{"spam,spam": client.Spam, ",spam": "", "spam,not_spam": "", "not_spam,spam,spam": ""} {
+		var copies []client.Copy
+		for now := range strings.SplitSeq(nows, ",") {
+			copies = append(copies, client.Copy{Delivery: client.Delivery{QueueID: "4C1F"}, Now: now})
+		}
+		if got := deliveriesOf(copies).of(stored{Received: "by mx id 4C1F"}).Now; got != want {
+			t.Errorf("%s: got %q", nows, got)
+		}
+	}
+}
