@@ -4,10 +4,12 @@ package plane
 // committee or at its holder's, so the peers of those that were in touch all along have that: see journal/vouching.md.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/samber/lo"
 
+	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -35,18 +37,22 @@ func (p *Plane) keepersFail(item evidence.Item) bool {
 // diskIsOut says that the peer may take no more reports. It then misses as much as if it were away.
 func (p *Plane) diskIsOut() bool {
 	_, failure := p.Disk.Durable()
-	return failure != nil || p.takes(spent) || p.Disk.Syncing(p.now.Mono) > briefAbsence
+	return failure != nil || p.takes(spent) || p.Disk.Syncing(p.now.Mono) > longestSync
+}
+
+// noteReset takes any end of a mate's link for an absence. However soon that is back, it may have had a report saved meanwhile.
+func (p *Plane) noteReset(l *link) {
+	if slices.Contains(p.ending.mates, l.id) {
+		p.ending = ending{}
+	}
+	if l.mate {
+		p.watchMates()
+	}
 }
 
 // watchMates raises Missed while a mate is absent. That may be cut off, and have its reports saved.
 func (p *Plane) watchMates() {
-	e, absent := p.era(), p.diskIsOut()
-	for _, l := range p.streams {
-		absent = absent || l.mate && p.now.Mono > max(l.heardAt, p.adoptedAt)+briefAbsence
-		if l.mate && p.heard(l.id) {
-			l.heardAt = p.now.Mono
-		}
-	}
+	e, absent := p.era(), p.diskIsOut() || !p.hearsAllMates()
 	missed := e.Missed
 	if absent {
 		missed, p.missedAt = Never, p.now.Mono
@@ -63,28 +69,30 @@ func (p *Plane) watchMates() {
 	}
 }
 
-// An ending is the Missed of the last version, while that is withheld. Peers that were cut off in its last seconds can go on
-// saving reports under it, and only their new mates would miss them. So it stands only if all of those are there by some time.
-type ending struct {
-	missed uint64
-	by     time.Duration
+func (p *Plane) hearsAllMates() bool {
+	return lo.EveryBy(p.streams, func(l *link) bool { return !l.mate || l.up && p.heard(l.id) })
 }
 
-// matesHeardAt returns when the mate was last heard that has been silent longest.
-func (p *Plane) matesHeardAt() time.Duration {
-	at := p.now.Mono
-	for _, l := range p.streams {
-		if l.mate {
-			at = min(at, max(l.heardAt, p.adoptedAt))
-		}
+// An ending is the Missed of the last version, while that is withheld. Peers that were cut off in its last seconds can go on
+// saving reports under it. So it stands only once all former mates have been heard since the next began, with no link reset.
+type ending struct {
+	missed uint64
+	mates  []roster.ID // nil unless it waits
+}
+
+// endingOf is for a peer that is about to adopt some version. It has no word if any mate is away just then.
+func (p *Plane) endingOf(next uint64) ending {
+	if !p.seated() || next == p.version() || !p.hearsAllMates() {
+		return ending{}
 	}
-	return at
+	return ending{p.era().Missed, p.seat.Router.Mates}
 }
 
 func (p *Plane) confirmEnding() {
-	greeted := func(l *link) bool { return !l.mate || l.server != nil }
-	if eras := p.statement.Eras; p.ending.missed != Never && p.now.Mono <= p.ending.by && lo.EveryBy(p.streams, greeted) {
-		eras[len(eras)-2].Missed, p.ending.missed = p.ending.missed, Never
+	begun := p.adoptedAt + 2*clock.Skew // by every honest clock
+	heard := func(id roster.ID) bool { return p.Links.Heard(max(p.now.Mono, begun+params.Silence), id) }
+	if eras := p.statement.Eras; p.ending.mates != nil && p.now.Mono >= begun && lo.EveryBy(p.ending.mates, heard) {
+		eras[len(eras)-2].Missed, p.ending = p.ending.missed, ending{}
 		p.saveStatement()
 	}
 }

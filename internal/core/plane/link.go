@@ -35,7 +35,6 @@ type link struct {
 	suspicion *suspicion
 	ration    flow.Bucket // of slow reports in its seals
 	greetAt   time.Duration
-	heardAt   time.Duration // the last beat at which it was heard
 	slowUntil time.Duration // it has not answered a Want
 }
 
@@ -108,7 +107,11 @@ func (p *Plane) LinkDown(id roster.ID) {
 	if l == nil {
 		return
 	}
+	wasUp := l.up
 	l.up, l.server, l.follower, l.seals = false, nil, nil, nil
+	if wasUp {
+		p.noteReset(l)
+	}
 	p.active = slices.DeleteFunc(p.active, func(other *link) bool { return other == l })
 	if l.index == nowhere {
 		delete(p.links, id)

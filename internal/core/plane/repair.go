@@ -11,6 +11,7 @@ func (p *Plane) checkDisk() {
 	}
 	p.damaged, p.repairing, p.caughtUp = true, true, false
 	p.statement, p.copied = Statement{Lost: Never, Rebooted: Never}, false
+	p.ending = ending{}
 	p.beginEra()
 	p.abandonRelease()
 }

@@ -1,6 +1,7 @@
 package plane_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -108,18 +109,31 @@ func TestSnapshotsOfAMajorityVouchForNothingWhileTheRestAreAway(t *testing.T) {
 	w.start(5, plane.Intact)
 	w.start(6, plane.Intact)
 	w.awaitCaughtUp(w.Roster.IDs()...)
+	w.awaitHome(r, 0)
+	w.wantWholeOrStale(0, r)
+	w.trustDisks = true // They now have all that any disk has, so the operators accept that.
+	for id := range roster.ID(5) {
+		w.nodes[id].log.Sync()
+		w.start(id, plane.Intact)
+	}
+	w.awaitCaughtUp(w.Roster.IDs()...)
 	w.wantWhole(0, r)
 }
 
-func TestAGeneralPowerCutCostsSeconds(t *testing.T) {
-	w := town(t)
-	r := w.save(w.item(), 0)
-	w.kill(w.Roster.IDs()...)
-	for _, id := range w.Roster.IDs() {
-		w.start(id, plane.Rebooted)
+func TestAGeneralPowerCutCostsSecondsUnlessMostDisksMayBeSnapshots(t *testing.T) {
+	for _, trusted := range []int{3, 5} { // of each five
+		t.Run(fmt.Sprint(trusted), func(t *testing.T) {
+			w := town(t)
+			r := w.save(w.item(), 0)
+			w.kill(w.Roster.IDs()...)
+			for _, id := range w.Roster.IDs() {
+				w.trustDisks = w.Layout.PlaceOf(id).Seat < trusted
+				w.start(id, plane.Rebooted)
+			}
+			w.run(2 * time.Second)
+			w.wantWhole(1, r)
+		})
 	}
-	w.run(2 * time.Second)
-	w.wantWhole(1, r)
 }
 
 func TestDisksCanBeReplacedInTurnAcrossVersions(t *testing.T) {

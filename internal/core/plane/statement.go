@@ -64,6 +64,9 @@ func (s Statement) Under(r *roster.Roster) Era {
 	return e
 }
 
+// rebootedLast says that the peer's latest doubt is of a reboot, and not of a loss that it knows of.
+func (s Statement) rebootedLast() bool { return s.Rebooted > s.Lost }
+
 // Pack returns its form on the wire, and in the store's state.
 func (s Statement) Pack() []byte { return s.pack(nil) }
 
@@ -97,6 +100,8 @@ type committee struct {
 	eras []Era
 	// stayed is how many of them have caught up since their last start, reboot or cut.
 	stayed int
+	// rebooted is how many may run from snapshots, for all that they know.
+	rebooted int
 	// lost is the first epoch that none of their losses has touched.
 	lost uint64
 }
@@ -110,6 +115,9 @@ func (p *Plane) committeeOf(h hearing, v *rules.Version, index int) committee {
 			if e.Away == 0 && e.Doubt == 0 {
 				c.stayed++
 			}
+			if e.Doubt > p.floor() && s.rebootedLast() {
+				c.rebooted++
+			}
 			e.Away = p.away(e)
 			c.eras, c.lost = append(c.eras, e), max(c.lost, s.Lost)
 		}
@@ -122,9 +130,9 @@ func (p *Plane) away(e Era) uint64 { return lo.Ternary(e.Away+awayEpochs <= p.no
 
 func (c committee) whole() bool { return len(c.eras) == c.size }
 
-// sure says whether doubts can be ignored: what any disk still has is then heard, or an honest disk that is no snapshot.
+// sure says whether doubts can be ignored: an honest disk that is no snapshot is then heard, or all disks are, and too few for a receipt may be snapshots.
 func (c committee) sure() bool {
-	return c.whole() || 3*c.stayed > c.size
+	return 3*c.stayed > c.size || c.whole() && 2*c.rebooted <= c.size
 }
 
 // unbroken says whether absences can be ignored. If all have started again, anything may have happened to their disks.

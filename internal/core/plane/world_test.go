@@ -36,6 +36,8 @@ type world struct {
 	side   map[roster.ID]int
 	tamper func(from, to roster.ID, m wire.Message) []wire.Message
 	budget int64
+	// trustDisks is for the peers that start from now on.
+	trustDisks bool
 	// full says that all machines are.
 	full bool
 	// refuses, if set, says which files a peer's disk is too far behind to take more of.
@@ -121,7 +123,7 @@ func (w *world) start(id roster.ID, how plane.Start) {
 		w.Fatal(err)
 	}
 	n.Plane = plane.New(plane.Config{
-		Disk: n.disk, Shelves: rulestest.Must(shelf.Open(n.disk)), Links: n, Start: how, Budget: w.budget,
+		Disk: n.disk, Shelves: rulestest.Must(shelf.Open(n.disk)), Links: n, Start: how, Budget: w.budget, TrustDisk: w.trustDisks,
 		Listed: func(evidence.Item, uint64) int { return 0 },
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 2)),
 		Rules:  func(version uint64) *rules.Version { return w.versions[version-1].Version },

@@ -28,8 +28,8 @@ func TestAReportOutlivesItsWipedKeepersWhileItsHolderHasItsDisk(t *testing.T) {
 	}
 }
 
-// Every machine loses power, and all are back at once. Promise 3 excuses a restart for 10 s.
-func TestTalliesAreBackSecondsAfterAPowerCutFromWhichAllReturn(t *testing.T) {
+// Every machine loses power, and all are back at once. Only their operators know that no disk is a snapshot. Promise 3 excuses a restart for 10 s.
+func TestTalliesAreBackSecondsAfterOperatorsHaveVouchedForAPowerCut(t *testing.T) {
 	for _, peers := range []int{7, 34} {
 		t.Run(fmt.Sprint(peers, " peers"), func(t *testing.T) {
 			w := newTown(t, peers, time.Minute, withAnHour)
@@ -43,8 +43,13 @@ func TestTalliesAreBackSecondsAfterAPowerCutFromWhichAllReturn(t *testing.T) {
 			}
 			w.restart(all...)
 			w.run(10 * time.Second)
+			if got, s := w.tally(0, item, w.epoch()), w.status(0); got.Majority || got.Count != 2 || s.CatchingUp || !s.Rebooted {
+				t.Errorf("the tally has %d holders (a majority: %v); catching up: %v; it names the reboot: %v", got.Count, got.Majority, s.CatchingUp, s.Rebooted)
+			}
+			w.trustDisksOnce()
+			w.run(10 * time.Second)
 			if got := w.tally(0, item, w.epoch()); !got.Majority || got.Count != 2 || w.status(0).CatchingUp {
-				t.Errorf("10 s after the power came back the members sign %v (a majority: %v)", townCounts(got, nil), got.Majority)
+				t.Errorf("10 s after they have said so the members sign %v (a majority: %v)", townCounts(got, nil), got.Majority)
 			}
 		})
 	}

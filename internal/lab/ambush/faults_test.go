@@ -33,6 +33,13 @@ func (w *world) restart(ids ...roster.ID) {
 	}
 }
 
+// trustDisksOnce is what the manual asks of all operators after a general reboot.
+func (w *world) trustDisksOnce() {
+	w.trustDisks = true
+	w.restart(w.running()...)
+	w.trustDisks = false
+}
+
 // wipe restarts peers with empty disks.
 func (w *world) wipe(ids ...roster.ID) {
 	for _, id := range ids {

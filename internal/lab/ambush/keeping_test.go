@@ -166,13 +166,6 @@ func TestAllSignAgainWhereNoReportIsLost(t *testing.T) {
 				k.wantAllToSign(k.kept, 1)
 			}
 		},
-		"all but one of each are wiped just before a version": func(k *keeping) {
-			wiped := slices.Concat(k.keepers(0)[:6], k.keepers(1)[:6])
-			k.announceVersion()
-			k.runInto(k.latest.Roster.FromEpoch-1, 0)
-			k.lose(wiped...)
-			k.runEpochs(1)
-		},
 		"the old keepers are away over a version": func(k *keeping) {
 			away := k.keepers(0, 1)
 			k.kill(away...)
@@ -197,6 +190,8 @@ func TestAllSignAgainWhereNoReportIsLost(t *testing.T) {
 			k.reboot(k.Roster.IDs()...)
 			k.runEpochs(1)
 			k.reseed()
+			k.wantNoneLow(2, 1)
+			k.trustDisksOnce()
 		},
 		"a fifth are away over three versions": func(k *keeping) {
 			k.kill(span(0, 8)...)
@@ -271,7 +266,26 @@ func TestARebootedKeeperDoesNotVouchForItself(t *testing.T) {
 	k.wantNoneLow(10, 2)
 	k.reboot(k.Roster.IDs()...)
 	k.wantNoneLow(3, 2)
+	k.trustDisksOnce()
+	k.wantNoneLow(1, 2)
 	k.wantAllToSign(k.kept, 2)
+}
+
+// The two that are left see just what they would if the rest had been cut off for a moment, and had saved a report: see wipeAfterACut.
+func TestAWipeOfNearlyAllKeepersLosesNoReportAndIsWarnedOf(t *testing.T) {
+	k := newKeeping(t, 42)
+	wiped := slices.Concat(k.keepers(0)[:6], k.keepers(1)[:6])
+	k.announceVersion()
+	k.runInto(k.latest.Roster.FromEpoch-1, 0)
+	k.lose(wiped...)
+	k.runEpochs(1)
+	k.wantNoneLow(4, 1)
+	got := k.tally(k.asker(), k.kept, k.epoch())
+	for _, id := range k.Roster.IDs() {
+		if s := k.status(id); got.Count != 1 || s.CatchingUp || !got.Majority && s.LostUntil == 0 {
+			t.Errorf("the count is %d (by a majority: %v); peer %d is catching up: %v, and warns until epoch %d", got.Count, got.Majority, id, s.CatchingUp, s.LostUntil)
+		}
+	}
 }
 
 // Nobody can know that the four saved nothing before their wipe: see TestKeepersThatWereDownDuringAWipeHideNoLoss.

@@ -193,9 +193,6 @@ func TestAWipedNewcomerHidesNoLossOfAHomeAndItsTwin(t *testing.T) {
 
 // A snapshot of a whole disk has the mark too. Each member sees just what it would after a power cut, had the report never been made.
 func TestKeepersThatAreAllRebootedFromSnapshotsSignNoLowCount(t *testing.T) {
-	if knownbug.Open(t, "P5", lowTally) {
-		return
-	}
 	w := newTown(t, 7, 10*time.Second, withAnHour)
 	item, all := w.item(evidence.Claim), w.Roster.IDs()
 	w.save(item, 1)

@@ -96,3 +96,20 @@ func TestTalliesOutlastAWipeAfterACutAsAVersionEnds(t *testing.T) {
 	w, item, holders := cutAsAVersionEnds(t, false)
 	w.wantTallyBack(4, item, len(holders))
 }
+
+// Seven of a former committee are cut off with a holder just before the version ends, and are back without their disks within seconds.
+func TestABriefCutAsAVersionEndsHidesNoLoss(t *testing.T) {
+	w := newTown(t, 36, 10*time.Second, withAnHour)
+	item, holder := w.claimAt(0), w.Layout.Members(1)[0]
+	apart := append(slices.Clone(w.Layout.Members(0)[:7]), holder)
+	w.change(w.Next(4))
+	w.run(28*time.Second - w.elapsed)
+	cut := w.Drop(scene.Across(apart...)) // No link is closed until the next has begun.
+	w.deliver(item, holder)
+	w.peers[holder].Hasten(item)
+	w.await("the receipt", 2*time.Second, func() bool { return w.saved(item, holder) })
+	w.run(31*time.Second - w.elapsed)
+	cut.Lift()
+	w.wipe(apart...)
+	w.wantWholeOrStale(6, item, []roster.ID{holder}, w.others(1, apart)...)
+}

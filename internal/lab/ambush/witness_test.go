@@ -42,9 +42,6 @@ func TestAHomeThatIsCutOffSavesNoneOfItsOwnMail(t *testing.T) {
 func TestAHomeThatSavesInACutAndIsWipedHidesNoLoss(t *testing.T) {
 	for name, cut := range map[string]time.Duration{"for long": 15 * time.Second, "for seconds": 0} {
 		t.Run(name, func(t *testing.T) {
-			if cut == 0 && knownbug.Open(t, "J220", lowTally) {
-				return
-			}
 			w := newTown(t, 42, 10*time.Second, withAnHour, inSevens)
 			if item := w.claimAt(0); !wipeAfterACut(w, item, append(w.Layout.Members(0), w.Layout.At(1, 0)), cut) {
 				t.Fatal("setting up: nothing was saved")
@@ -69,6 +66,16 @@ func TestACommitteeThatIsWipedAfterALongAbsenceSignsAgain(t *testing.T) {
 			k.wantNoneLow(3, 2)
 			k.wantAllToSign(k.kept, 2)
 		})
+	}
+}
+
+// The rest see just what they see in the next test. Each of the two committees is on the other's path.
+func TestTwoCommitteesThatSaveInACutAndAreWipedHideNoLoss(t *testing.T) {
+	w := newTown(t, 42, 10*time.Second, withAnHour, inSevens)
+	item := w.claimAt(0)
+	side := slices.Concat(w.Layout.Members(0), w.Layout.Members(w.Assign(item).Committee(2)))
+	if !wipeAfterACut(w, item, side, 30*time.Second) {
+		t.Fatal("setting up: nothing was saved")
 	}
 }
 

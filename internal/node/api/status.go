@@ -68,7 +68,7 @@ func (s *server) describeAt(at answer.Moment) client.Status {
 	}
 	s.describeLinks(&status, facts.InForce)
 	facts.Status, facts.ClockIsWrong, facts.UpdateAge = status, own.ClockIsWrong, own.UpdateAge
-	facts.Awaited, facts.LostUntil, facts.Inheriting = own.Awaited, own.LostUntil, own.Inheriting
+	facts.Awaited, facts.LostUntil, facts.Inheriting, facts.Rebooted = own.Awaited, own.LostUntil, own.Inheriting, own.Rebooted
 	facts.PastUnreadable, facts.PastUnfetched = s.local.Past.Doubts(time.Now())
 	if err := s.local.Past.Whole(time.Now()); errors.Is(err, remember.ErrUnsaved) {
 		facts.PastUnsaved = err

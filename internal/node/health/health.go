@@ -52,6 +52,8 @@ type Facts struct {
 	Inheriting bool
 	// LostUntil is the last epoch in which reports count that its whole committee may have lost.
 	LostUntil uint64
+	// Rebooted says that a reason for that is a reboot, which may have been from a snapshot.
+	Rebooted bool
 }
 
 // MaxSeedAge is how long a seed should serve. The longer it does, the more juries
