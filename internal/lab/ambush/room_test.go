@@ -140,3 +140,37 @@ func cutLastHolderOff(t *testing.T, epochs time.Duration) {
 	w.setApart()
 	w.await("the listing", 6*w.Genesis.Epoch, func() bool { return w.flagged(item, 6) })
 }
+
+// Nodes are backed up for a while. Their client offers each batch once, so the numbers of what is refused never come again.
+func TestMailThatIsNeverSentAgainShutsNoOtherOut(t *testing.T) {
+	const relay, each, every = 0, 200, 250 * time.Millisecond
+	w := newTown(t, 5, 10*time.Second)
+	offerFor := func(span time.Duration) (refused int) {
+		for range span / every {
+			if w.offerBatch(relay, each) != nil {
+				refused++
+			}
+			w.run(every)
+		}
+		return refused
+	}
+	for _, p := range w.peers {
+		p.tickEvery = every
+	}
+	noVotes := w.Drop(scene.Votes)
+	for range 100 {
+		w.deliver(w.item(evidence.Stamp), w.Roster.IDs()...)
+	}
+	w.run(w.Genesis.Epoch * 3 / 2)
+	if offerFor(4*w.Genesis.Epoch) == 0 {
+		t.Fatal("it was never backed up")
+	}
+	noVotes.Lift()
+	for _, p := range w.peers {
+		p.tickEvery = 0
+	}
+	offerFor(4 * w.Genesis.Epoch)
+	if refused := offerFor(w.Genesis.Epoch); refused > 0 {
+		t.Errorf("four epochs on, it refused %d batches within its quota, with %d reports pending", refused, w.status(relay).PendingReports)
+	}
+}

@@ -44,6 +44,24 @@ func TestASightingIsSavedOnlyByAReportThatCountsInAllItsEpochs(t *testing.T) {
 	}
 }
 
+// A call came in one epoch, and the peer got to it in a later one.
+func TestAClaimThatWaitedAcrossAnEpochsEndIsSavedByTheReportOfItsDate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := rulestest.New(4).Genesis
+		for dated, waited := range map[uint64]time.Duration{7: time.Second / 10, 6: 2 * time.Second, 5: g.Epoch + 2*time.Second} {
+			o := &sighting{came: time.Now().Add(-waited), epoch: 7}
+			if _, err := o.giveTo(new(dating), clock.Time{Wall: g.StartOf(7).Add(time.Second)}); err != nil {
+				t.Fatal(err)
+			}
+			for has, want := range map[uint64]string{dated: peer.Saved, dated - 1: peer.Pending} {
+				if got := (&server{genesis: g}).stateOf(savedIn{dated: has}, o); got != want {
+					t.Errorf("with a saved report of epoch %d, a claim of epoch %d is %s", has, dated, got)
+				}
+			}
+		}
+	})
+}
+
 type wrongClock struct {
 	peer.Machine
 	held int

@@ -14,8 +14,8 @@ import (
 // The protocol versions that this program speaks. One covers the framing and what the frames hold.
 // A link speaks the highest that both ends do.
 const (
-	OldestProtocol = 8
-	NewestProtocol = 8
+	OldestProtocol = 9
+	NewestProtocol = 9
 )
 
 // protocolName is how TLS's ALPN extension names a version.
