@@ -9,7 +9,13 @@ func (p *Plane) checkDisk() {
 	if p.repairing || !p.Shelves.Damaged() || p.damaged && len(p.Shelves.Spoilt()) == 0 {
 		return
 	}
-	p.damaged, p.repairing, p.caughtUp = true, true, false
+	p.damaged = true
+	p.lose()
+}
+
+// lose has a running peer begin again, as one whose disk is an old copy.
+func (p *Plane) lose() {
+	p.repairing, p.caughtUp = true, false
 	p.statement, p.copied = Statement{Lost: Never, Rebooted: Never}, false
 	p.ending = ending{}
 	p.beginEra()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/samber/lo"
 
+	"tallyfold.org/tallyfold/internal/core/plane"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -95,4 +96,23 @@ func TestDamageStaysOnTheDiskUntilTheLossIsThereToo(t *testing.T) {
 	w.refuses = nil
 	w.awaitCaughtUp(0)
 	w.wantWhole(0, own[0])
+}
+
+func TestNoLiarCanRemindAMemberOfALossThatItHasNotHad(t *testing.T) {
+	w := village(t, 5)
+	r := w.save(w.item(), 1)
+	w.run(3 * w.Genesis.Epoch)
+	lies := 0
+	w.tamper = func(from, _ roster.ID, m wire.Message) []wire.Message {
+		if level, err := plane.ReadLevel(m.Body); from == 4 && m.Kind == wire.Level && err == nil && level.Call != 0 {
+			level.Loss.Lost, lies = w.epoch(), lies+1
+			m.Body = level.Pack()
+		}
+		return []wire.Message{m}
+	}
+	w.wantWhole(0, r)
+	if w.within(10*time.Second, func() bool { return !w.nodes[0].Status().CaughtUp }) || lies == 0 {
+		t.Errorf("after %d lies, it is caught up: %v", lies, w.nodes[0].Status().CaughtUp)
+	}
+	w.wantWhole(0, r)
 }

@@ -11,6 +11,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
 // In these scenes a saved report is lost, or out of reach, with all who signed for it. A tally may then be stale, but never low.
@@ -244,4 +245,50 @@ func TestAMemberThatReachesOnlyLyingMatesSignsNoLowCount(t *testing.T) {
 	w.save(item, outside[0])
 	w.ask(outside[1], item, 1)
 	w.wantNoLowCount(outside[1], liars, member)
+}
+
+// failOver runs some members from copies of their folders, one at a time, and returns the folders that they have left.
+func (w *world) failOver(ids ...roster.ID) (first map[roster.ID]*rulestest.Log) {
+	first = map[roster.ID]*rulestest.Log{}
+	for _, id := range ids {
+		w.kill(id)
+		p := w.peers[id]
+		first[id], p.log, p.restored = p.log, p.log.Snapshot(), true
+		w.restart(id)
+		p.restored = false
+		w.await("the spare to catch up", 3*w.Genesis.Epoch, func() bool { return !w.status(id).CatchingUp })
+	}
+	w.runEpochs(1)
+	return first
+}
+
+// Five go back to folders that show no sign of the time on the spares. The other two were cut off when the report was saved.
+func TestMatesRemindThoseWhoFailBackOfTheirSpares(t *testing.T) {
+	w := newTown(t, 7, 10*time.Second, withAnHour)
+	item, five := w.item(evidence.Claim), span(0, 5)
+	w.save(item, 6)
+	first := w.failOver(five...)
+	w.setApart(5, 6)
+	w.save(item, 0)
+	w.kill(five...)
+	for id, log := range first {
+		w.peers[id].log = log
+	}
+	w.setApart()
+	w.restart(five...)
+	w.wantWholeOrStale(10, item, []roster.ID{0, 6}, 5)
+}
+
+func TestMembersThatFailBackInTurnCostNoTally(t *testing.T) {
+	w := newTown(t, 7, 10*time.Second, withAnHour)
+	item, five := w.item(evidence.Claim), span(0, 5)
+	first := w.failOver(five...)
+	w.save(item, 0, 6)
+	for _, id := range five {
+		w.kill(id)
+		w.peers[id].log = first[id]
+		w.restart(id)
+		w.runEpochs(1)
+		w.needTally(5, item, 2)
+	}
 }

@@ -74,7 +74,7 @@ func TestTwoCommitteesThatSaveInACutAndAreWipedHideNoLoss(t *testing.T) {
 	w := newTown(t, 42, 10*time.Second, withAnHour, inSevens)
 	item := w.claimAt(0)
 	side := slices.Concat(w.Layout.Members(0), w.Layout.Members(w.Assign(item).Committee(2)))
-	if !wipeAfterACut(w, item, side, 30*time.Second) {
+	if !wipeAfterACut(w, item, side, 15*time.Second) {
 		t.Fatal("setting up: nothing was saved")
 	}
 }
