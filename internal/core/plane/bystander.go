@@ -119,6 +119,12 @@ func (p *Plane) stoodBy(h hearing, v *rules.Version) (from uint64) {
 	return from
 }
 
+// slowRowsWait says that a neighbour has more of those than the peer has taken. No Level covers them, and a seal may have saved any, far ahead of its stream.
+// Until they have come, the peer neither gives a bystander's word nor takes one.
+func (p *Plane) slowRowsWait() bool {
+	return slices.ContainsFunc(p.active, func(l *link) bool { return l.follower != nil && len(l.follower.pages[SlowLane]) > 0 })
+}
+
 func (p *Plane) seeksBystander() bool { return p.era().Missed != Never && p.era().steady() > p.floor() }
 
 // pollStreams calls for Levels ever more seldom, since a loss may last for a whole window.
@@ -131,7 +137,7 @@ func (p *Plane) pollStreams() {
 	}
 }
 
-// takeBystander lowers the statement once the whole path is Level. The bystander is all of that path, or any one mate if all are heard.
+// takeBystander lowers the statement once the whole path is Level. The bystander is all of that path, or over a third of the mates if all are heard.
 func (p *Plane) takeBystander(e *Era, floor uint64) {
 	mates := p.matesSince(p.missedAt)
 	if mates.whole() { // They have come back with their disks.
@@ -141,10 +147,14 @@ func (p *Plane) takeBystander(e *Era, floor uint64) {
 	if !whole {
 		return
 	}
+	waits := p.slowRowsWait()
 	seen := func(from func(Era) uint64) uint64 {
 		steady := func(e Era) uint64 { return max(floor, from(e), e.steady()) }
-		byMate, byPath := lo.Min(epochsOf(mates.eras, steady)), lo.Max(epochsOf(path, steady))
-		return min(lo.Ternary(mates.whole(), byMate, Never), lo.Ternary(len(path) > 0, byPath, Never))
+		byMates, byPath := uint64(Never), lo.Ternary(len(path) > 0, lo.Max(epochsOf(path, steady)), Never)
+		if mates.whole() {
+			byMates = slices.Sorted(slices.Values(epochsOf(mates.eras, steady)))[mates.size/3]
+		}
+		return lo.Ternary(waits, Never, min(byMates, byPath))
 	}
 	if e.Own > floor && p.seat.Sizes().Hops == 1 { // Otherwise the path only carries, and has inherited nothing for this committee.
 		e.Past = min(e.Past, seen(pastOf))

@@ -124,14 +124,19 @@ func (p *Plane) easeIn() time.Duration { return min(longestEaseIn, p.seat.EpochL
 // vouching returns the statement for a link's Level. A stream has had nothing of earlier versions from the shelves that are yet to be dealt.
 func (p *Plane) vouching(l *link) Statement {
 	s := p.statement
-	if l.index == nowhere || !p.dealsWindow() {
-		return s
+	dealing, slow := l.index != nowhere && p.dealsWindow(), l.server.due[SlowLane] || p.slowRowsWait()
+	if dealing || slow {
+		p.withheld, s.Eras = p.withheld || dealing, slices.Clone(s.Eras)
 	}
-	p.withheld, s.Eras = true, slices.Clone(s.Eras)
 	for i := range s.Eras {
 		e := &s.Eras[i]
-		e.Past = max(e.Past, p.undealtTo+1)
-		if e.Version < p.version() {
+		if slow {
+			e.Missed = Never
+		}
+		if dealing {
+			e.Past = max(e.Past, p.undealtTo+1)
+		}
+		if dealing && e.Version < p.version() {
 			e.Own = max(e.Own, p.undealtTo+1)
 		}
 	}

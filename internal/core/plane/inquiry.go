@@ -60,6 +60,8 @@ type inquiry struct {
 	reports map[roster.ID]evidence.Report // by relay
 	// shown has, for members of the home, the reports that their questions carry.
 	shown map[roster.ID][]byte
+	// correcting has the members whose signed counts stand only until they have answered again. It is nil before they are asked to.
+	correcting map[roster.ID]bool
 	// changed says that something has come since the answers were last weighed.
 	changed bool
 }
@@ -163,7 +165,7 @@ func (p *Plane) takeAnswer(m wire.Message) (work params.Work, honest bool) {
 	if a.Testimony == nil {
 		return p.takeReports(q.reports, q.epoch, a.Reports)
 	}
-	if known, heard := q.answers[m.Origin]; heard && q.settled(m.Origin, known) || !slices.Contains(q.asked, m.Origin) {
+	if known, heard := q.answers[m.Origin]; heard && q.settled(m.Origin, known) && !q.corrects(m.Origin, a) || !slices.Contains(q.asked, m.Origin) {
 		return 0, true
 	}
 	v := p.seat.Rules
@@ -175,6 +177,7 @@ func (p *Plane) takeAnswer(m wire.Message) (work params.Work, honest bool) {
 	if honest {
 		a.CountSignature = slices.Clone(a.CountSignature)
 		q.answers[m.Origin] = a
+		delete(q.correcting, m.Origin)
 	}
 	return 3 * params.SignatureWork, honest
 }
@@ -182,6 +185,11 @@ func (p *Plane) takeAnswer(m wire.Message) (work params.Work, honest bool) {
 // settled says whether a member has said all that it is asked for.
 func (q *inquiry) settled(member roster.ID, a Answer) bool {
 	return a.CountSignature != nil || !slices.Contains(q.home, member)
+}
+
+// corrects says whether an answer takes the place of a count that was short.
+func (q *inquiry) corrects(member roster.ID, a Answer) bool {
+	return q.correcting[member] && a.CountSignature != nil && a.Testimony.Count > q.answers[member].Testimony.Count
 }
 
 // takeReports adds those that count in an epoch, by relay. It verifies a few at a time, which is the most that a forgery can waste.
@@ -229,7 +237,10 @@ func (p *Plane) inquire() {
 		t := p.result(q, heard)
 		whole := t.Majority && len(heard) == len(q.asked) && len(t.Tallies) == len(q.home)
 		late := p.now.Mono >= q.askedAt+params.QuestionLife && (t.Majority || p.now.Mono >= q.askedAt+verifying)
-		if whole || late {
+		if !late && t.Majority && (whole || repeat) && q.correcting == nil {
+			p.correct(q, t)
+		}
+		if whole && len(q.correcting) == 0 || late {
 			p.out.Tallies = append(p.out.Tallies, t)
 			return true
 		}
@@ -255,18 +266,36 @@ func (p *Plane) show(q *inquiry, t Tally) {
 		if a.CountSignature == nil || slices.ContainsFunc(t.Tallies, func(s SignedTally) bool { return s.Member == member }) {
 			continue
 		}
-		shown := q.shown[member]
-		for _, r := range t.Reports {
-			if _, has := slices.BinarySearch(a.Testimony.Holders, p.seat.Rules.RelayOf(r.Holder)); !has {
-				shown = r.PackHolder(shown)
-			}
-		}
-		if len(shown) > len(q.shown[member]) && len(q.Question.Pack())+len(shown) <= params.MaxCarriedBytes {
-			q.shown[member] = shown
+		if p.showMore(q, t, member) {
 			delete(q.answers, member)
-			p.question(q, member)
 		}
 	}
+}
+
+// correct does that once for those whose counts stand. Lying mates may have kept a report from an honest member, whose count clients are shown.
+func (p *Plane) correct(q *inquiry, t Tally) {
+	q.correcting = map[roster.ID]bool{}
+	for _, signed := range t.Tallies {
+		if signed.Count < t.Count && p.showMore(q, t, signed.Member) {
+			q.correcting[signed.Member] = true
+		}
+	}
+}
+
+// showMore says whether it has asked a member again, with the reports that its answer lacks.
+func (p *Plane) showMore(q *inquiry, t Tally, member roster.ID) bool {
+	shown := q.shown[member]
+	for _, r := range t.Reports {
+		if _, has := slices.BinarySearch(q.answers[member].Testimony.Holders, p.seat.Rules.RelayOf(r.Holder)); !has {
+			shown = r.PackHolder(shown)
+		}
+	}
+	if len(shown) == len(q.shown[member]) || len(q.Question.Pack())+len(shown) > params.MaxCarriedBytes {
+		return false
+	}
+	q.shown[member] = shown
+	p.question(q, member)
+	return true
 }
 
 // lacksPast says whether the oldest version that has been asked has answered, and has not inherited all that the tally needs.

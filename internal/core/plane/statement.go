@@ -177,7 +177,7 @@ func (p *Plane) savedFrom(h hearing, v *rules.Version, s scope) (saved uint64) {
 		c := p.committeeOf(h, v, index)
 		saved = max(saved, min(c.vouches(ownOf), lo.Ternary(c.whole(), steady, Never)))
 	}
-	if s.handed && saved > p.floor() {
+	if s.handed && saved > p.floor() && !p.slowRowsWait() {
 		return min(saved, p.stoodBy(h, v))
 	}
 	return saved
@@ -200,7 +200,25 @@ func (p *Plane) covers(h hearing, version, needed uint64, scopeOf func(*rules.Ve
 		if version == 1 {
 			inherited = 0
 		}
+		inherited = max(inherited, p.passedOverBy(v))
 		best = min(best, max(saved, inherited))
 	}
 	return best
+}
+
+// passedOverBy returns the first epoch from which a version has inherited all that counts now. It was dealt no report that it did not accept.
+func (p *Plane) passedOverBy(v *rules.Version) uint64 {
+	now := p.seat.Rules
+	added := lo.Without(now.Policy().Schemes, v.Policy().Schemes...)
+	for later := v; (len(added) > 0 || now.Rate() > v.Rate()) && later.Roster.FromEpoch+pastMargin > p.floor(); {
+		earlier := p.rulesOf(later.Roster.Version - 1)
+		if earlier == nil {
+			break
+		}
+		if lo.Some(earlier.Policy().Schemes, added) || min(earlier.Rate(), now.Rate()) > v.Rate() {
+			return later.Roster.FromEpoch + pastMargin
+		}
+		later = earlier
+	}
+	return 0
 }

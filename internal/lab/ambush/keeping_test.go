@@ -458,3 +458,35 @@ func TestASchemeThatIsDroppedCountsNoMore(t *testing.T) {
 	k.wantAllToSign(stamped, 0)
 	k.wantAllToSign(k.kept, 1)
 }
+
+// Nobody is dealt a claim while claims are out, and rows are released meanwhile. The holders are gone when claims are back.
+func TestASchemeThatComesBackHasLostNoReport(t *testing.T) {
+	for _, peers := range []int{7, 21} {
+		t.Run(fmt.Sprint(peers), func(t *testing.T) {
+			k := newKeeping(t, peers)
+			items := k.newClaims(6)
+			for _, item := range items {
+				k.save(item, 1, 2)
+				k.save(k.item(evidence.Stamp), 3) // Those are released.
+			}
+			accept := func(schemes ...string) {
+				k.reseed(func(d *roster.Draft) { d.ChangePolicy(k.Genesis).Schemes = schemes })
+			}
+			accept("stamp")
+			k.runEpochs(16)
+			k.kill(1, 2)
+			accept("stamp", "claim")
+			for _, item := range items {
+				if got := k.tally(k.asker(), item, k.epoch()); got.Majority && got.Count != 2 {
+					t.Errorf("a tally that is not stale has %d of 2 holders", got.Count)
+				}
+			}
+			k.runEpochs(3)
+			for _, item := range items {
+				if got := k.tally(k.asker(), item, k.epoch()); got.Count != 2 || peers == 7 && !got.Majority {
+					t.Errorf("in the end a tally has %d of 2 holders (by a majority: %v)", got.Count, got.Majority)
+				}
+			}
+		})
+	}
+}

@@ -231,9 +231,6 @@ func TestSignersThatAllFailBackSignNoLowCount(t *testing.T) {
 
 // Nine members of sixteen lie, and keep from one honest member what they have signed for. It reaches no other mate.
 func TestAMemberThatReachesOnlyLyingMatesSignsNoLowCount(t *testing.T) {
-	if knownbug.Open(t, "U49", `Honest members signed \[0`) {
-		return
-	}
 	w := newTown(t, 64, 20*time.Second)
 	item, home := w.claimAt(0), w.Layout.Members(0)
 	member, liars, outside := home[0], home[7:], w.others(2, home)
