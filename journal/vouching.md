@@ -57,6 +57,20 @@ A member that has lost an earlier version's reports signs no count until it has 
 
 **The end of `TestEmptyDisksDoNotVouchForEachOther`** wanted a signed tally after three of seven were down while the other four were wiped. With one report saved in between, every disk is the same, and the old plane then signs too low a count. We replaced that end.
 
+## Spending tallies for right answers
+
+Scoring needs no tally, and a low one is a wrong answer. So we later took each rule that costs only tallies.
+
+| bug | rule | what is now stale |
+|---|---|---|
+| [J220](bugs/a-brief-cut-hid-a-wiped-report.md) | any end of a mate's link is an absence | a committee that has lost most of its disks, unless another stood by whole |
+| [P5](bugs/a-general-reboot-hid-snapshots.md) | a committee of which most have rebooted cannot lift its own doubt | all, after a general power cut, until operators act |
+| [U233](bugs/members-that-failed-back-signed-low-counts.md) | mates remind a member of its last loss | all, if most fail back at once |
+| [K312, K344](bugs/a-bystanders-word-was-too-easily-taken.md) | a bystander is over a third, and has no slow rows waiting | a wiped committee, during a flood |
+
+**J221 follows from J220.** Two committees that are cut off together can save each other's reports. If they then come back wiped, the rest have seen just what they see of two that were only down. `TestTwoCommitteesThatSaveInACutAndAreWipedHideNoLoss` is that twin of J221's scene, which 546f15f5 passed by taking the twin committee's word always.
+To mend both, no report could be called saved before its holder's mates have acknowledged it. That would add up to a beat to every `wait=saved`, and we did not build it.
+
 ## Readiness
 
 A member was unready at every version, until its new mates were Level. With a long window that is the whole hand-over, at all members at once. It showed as survivors of an exodus that took 0.8 to over 1 epoch to be ready. A member now stays caught up until it starts again or loses something.

@@ -98,6 +98,8 @@ def outages(s: Stage) -> None:
     for nodes in s.third(), s.net.nodes:
         with s.fault("power cut", nodes):
             s.net.unplug(*nodes)
+            for n in nodes if nodes is s.net.nodes else []:  # As the manual asks after a general reboot.
+                s.net.set(f"n{n}/node.toml", "trust_disk", "true")
             s.net.run(*nodes)
         s.mail.recover()
 

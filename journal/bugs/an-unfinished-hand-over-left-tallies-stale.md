@@ -31,9 +31,9 @@ On real processes, the window check's `former_committee` wipes such a third on p
 A second run of `former_committee` held, and so did one each of `hung_handover` and `committees`, with tallies back within 26 s and 7 s.
 
 **What remains.** A version that ended in a cut or an absence has no such word, and the scene's fourth does. The survivors cannot know what the seven saved then, and `TestTalliesOutlastAWipeAfterACutAsAVersionEnds` is expected to fail. One liar, or one member that is gone, can withhold the word too.
-A Level that is taken in a version's first second has no `missed` yet, and is not called for again. That needs a window that is dealt at once.
+A Level that is taken in a version's first 5 s has no `missed` yet, and is not called for again. That needs a window that is dealt at once.
 
-**Its price.** J220 now reaches across a version's end: a cut, a saved report, a wipe and a return, all within 15 s. By reading, a longer cut from a version's last seconds is hidden too, if those who are cut off all sit in new committees that are wiped whole.
+**Its price** was that J220 reached across a version's end, since new mates had 10 s to greet. That `missed` now waits instead until [the former mates have been heard](a-brief-cut-hid-a-wiped-report.md) 4 s into the next version. So a wipe in those seconds leaves no bystander either.
 
 ## More versions began than a peer keeps (fixed)
 

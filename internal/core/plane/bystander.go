@@ -122,7 +122,10 @@ func (p *Plane) stoodBy(h hearing, v *rules.Version) (from uint64) {
 // slowRowsWait says that a neighbour has more of those than the peer has taken. No Level covers them, and a seal may have saved any, far ahead of its stream.
 // Until they have come, the peer neither gives a bystander's word nor takes one.
 func (p *Plane) slowRowsWait() bool {
-	return slices.ContainsFunc(p.active, func(l *link) bool { return l.follower != nil && len(l.follower.pages[SlowLane]) > 0 })
+	hasRows := func(pg *page) bool { return pg.rows.n > 0 }
+	return slices.ContainsFunc(p.active, func(l *link) bool {
+		return l.follower != nil && slices.ContainsFunc(l.follower.pages[SlowLane], hasRows)
+	})
 }
 
 func (p *Plane) seeksBystander() bool { return p.era().Missed != Never && p.era().steady() > p.floor() }
