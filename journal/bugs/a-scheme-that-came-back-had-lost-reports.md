@@ -12,4 +12,4 @@ Three of seven saved a claim. Claims were voted out, and in again 18 epochs late
 
 **What remains.** A member that is wiped during the gap is not refilled with those rows before they count again. If all their keepers are, only the holders have them, and tallies are stale.
 
-**Test.** `TestASchemeThatComesBackHasLostNoReport`.
+**Tests.** `TestASchemeThatComesBackHasLostNoReport` and `TestNobodyVouchesForClaimsOnTheWordOfAVersionThatTookNone`.

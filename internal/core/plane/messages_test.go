@@ -7,6 +7,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/plane"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -31,6 +32,25 @@ func traffic(t *testing.T) (*world, []wire.Message) {
 	return w, sent
 }
 
+// showing is a Question with the reports that follow it.
+type showing struct {
+	plane.Question
+	reports []evidence.Report
+}
+
+func readShowing(body []byte) (s showing, err error) {
+	s.Question, s.reports, err = plane.ReadShown(body)
+	return s, err
+}
+
+func (s showing) Pack() []byte {
+	b := s.Question.Pack()
+	for _, r := range s.reports {
+		b = r.PackHolder(b)
+	}
+	return b
+}
+
 func FuzzMessages(f *testing.F) {
 	_, sent := traffic(&testing.T{})
 	for _, m := range sent {
@@ -48,7 +68,7 @@ func FuzzMessages(f *testing.F) {
 		repack(t, m.Body, plane.ReadNames)
 		repack(t, m.Body, plane.ReadBodies)
 		repack(t, m.Body, plane.ReadAsk)
-		repack(t, m.Body, plane.ReadQuestion)
+		repack(t, m.Body, readShowing)
 		repack(t, m.Body, plane.ReadAnswer)
 		repack(t, m.Body, plane.ReadItems)
 

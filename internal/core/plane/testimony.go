@@ -24,11 +24,18 @@ type Question struct {
 // Pack returns its wire form.
 func (q Question) Pack() []byte { return q.Item.Pack(appendNumbers(nil, q.Nonce)) }
 
-// ReadQuestion is the inverse of Pack.
+// ReadQuestion is the inverse of Pack. It leaves out the reports that the asker shows after that.
 func ReadQuestion(body []byte) (Question, error) {
+	q, _, err := ReadShown(body)
+	return q, err
+}
+
+// ReadShown returns those too. They point into the input.
+func ReadShown(body []byte) (Question, []evidence.Report, error) {
 	in := wire.NewReader(body)
 	q := readQuestion(in)
-	return q, in.End()
+	shown := evidence.ReadHolders(in, q.Item)
+	return q, shown, in.End()
 }
 
 func readQuestion(in *wire.Reader) Question { return Question{in.Uint64(), evidence.ReadItem(in)} }

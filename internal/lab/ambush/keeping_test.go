@@ -490,3 +490,17 @@ func TestASchemeThatComesBackHasLostNoReport(t *testing.T) {
 		})
 	}
 }
+
+// The version in between has inherited all that it accepts. Only the first one's keepers have the claim, and they are away.
+func TestNobodyVouchesForClaimsOnTheWordOfAVersionThatTookNone(t *testing.T) {
+	k := newKeeping(t, 42)
+	away := k.keepers(0, 1)
+	k.reseed(func(d *roster.Draft) { d.ChangePolicy(k.Genesis).Schemes = []string{"stamp"} })
+	k.runEpochs(4)
+	k.kill(away...)
+	k.reseed(func(d *roster.Draft) { d.ChangePolicy(k.Genesis).Schemes = []string{"stamp", "claim"} })
+	k.wantWholeOrStale(4, k.kept, []roster.ID{k.holder}, k.asker())
+	k.restart(away...)
+	k.runEpochs(3)
+	k.wantAllToSign(k.kept, 1)
+}

@@ -103,6 +103,7 @@ func TestABriefCutAsAVersionEndsHidesNoLoss(t *testing.T) {
 	item, holder := w.claimAt(0), w.Layout.Members(1)[0]
 	apart := append(slices.Clone(w.Layout.Members(0)[:7]), holder)
 	w.change(w.Next(4))
+	slow := w.Drop(scene.Levels, scene.Under(2))
 	w.run(28*time.Second - w.elapsed)
 	cut := w.Drop(scene.Across(apart...)) // No link is closed until the next has begun.
 	w.deliver(item, holder)
@@ -111,5 +112,7 @@ func TestABriefCutAsAVersionEndsHidesNoLoss(t *testing.T) {
 	w.run(31*time.Second - w.elapsed)
 	cut.Lift()
 	w.wipe(apart...)
+	w.runEpochs(1)
+	slow.Lift()
 	w.wantWholeOrStale(6, item, []roster.ID{holder}, w.others(1, apart)...)
 }
