@@ -22,8 +22,10 @@ type Copy struct {
 	Words     string    `json:"words,omitempty" doc:"Its copy key, if it is signed or personal, so that only reports of spam can mark it. Otherwise that is the first of its keys."`
 	ScoredBy  string    `json:"scored_by,omitempty" doc:"The key that gave it a score, if any did."`
 	Local     bool      `json:"local,omitempty" doc:"That score rested on this site's own evidence."`
+	Stale     bool      `json:"stale,omitempty" doc:"It had such a score while the node could not tell whether the network lists it."`
 	Now       string    `json:"now,omitempty" enum:"spam,not_spam" doc:"If the query asks for it, spam if reports now make it so, and not_spam if it is exempt, or this site's reports of it were withdrawn. Otherwise it is absent."`
-	Exempt    bool      `json:"exempt,omitempty" doc:"It is now cleared, or allowed by a fingerprint, so no listing would mark it."`
+	SpamBy    *Finding  `json:"spam_by,omitempty" doc:"If it is now spam, the finding that says so."`
+	Exempt    bool      `json:"exempt,omitempty" doc:"It is now cleared or allowed, or its sender is known, so no listing would mark it."`
 	WasExempt bool      `json:"was_exempt,omitempty" doc:"It is not exempt now, but an earlier answer said so of a copy with its words."`
 }
 
@@ -39,12 +41,12 @@ func (c Copy) Noted() time.Time {
 }
 
 // Unjudged says that the node could not tell then whether the message was listed.
-func (c Copy) Unjudged() bool { return c.Status == Stale || c.Status == Unavailable }
+func (c Copy) Unjudged() bool { return c.Stale || c.Status == Stale || c.Status == Unavailable }
 
 // CopyQuery is the body of POST /v1/mail/copies.
 type CopyQuery struct {
 	Fingerprints []string `json:"fingerprints" doc:"Asks for the messages that have any of these as a key, or were scored by one. If it is empty, for all."`
-	Unjudged     bool     `json:"unjudged,omitempty" doc:"Asks instead for those that were stale or unavailable."`
+	Unjudged     bool     `json:"unjudged,omitempty" doc:"Asks instead for those that came while the node was stale or unavailable."`
 	Now          bool     `json:"now,omitempty" doc:"Asks what reports of spam now make of each."`
 	From         uint64   `json:"from,omitempty" doc:"The next of the page before."`
 }

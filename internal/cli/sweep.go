@@ -23,7 +23,7 @@ func newSweep() *cobra.Command {
 		Long: `Move the unread copies of reported spam from your users' inboxes to Junk, through Dovecot.
 
 It finds the last week's mail that would now be "spam". One that it has moved goes back to the inbox
-if it is cleared, if its fingerprint is allowed, or if this site's own reports of it are withdrawn.
+if it is cleared or allowed, if its sender is known, or if this site's own reports of it are withdrawn.
 It deletes nothing, and leaves alone what a user has read, flagged, filed elsewhere or moved back.
 
 Run it each minute, on the node's machine, as a user who may run doveadm. It prints a line for each move.`,

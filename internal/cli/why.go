@@ -18,7 +18,6 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/mail/history"
-	"tallyfold.org/tallyfold/internal/mail/judge"
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
 	"tallyfold.org/tallyfold/internal/mail/scan"
 )
@@ -35,7 +34,7 @@ type explanation struct {
 	Copies []client.Copy `json:"copies,omitempty"`
 	// Now is what another copy would get. It takes the message itself.
 	Now *client.Finding `json:"now,omitempty"`
-	// Later explains what would score a message now that had no score, as one that a sweep has moved.
+	// Later explains what would now give a message more of a score than it had, as one that a sweep has moved.
 	Later *explanation `json:"later,omitempty"`
 
 	// file names the message, and flags the node, in the commands that are suggested.
@@ -108,60 +107,30 @@ func explainQueueID(ctx context.Context, node *client.Client, id string) (all []
 			all = append(all, explanation{Message: mark})
 		}
 	}
-	if len(all) > 0 {
-		return all, nil
-	}
-	copies, err := node.CopiesNow(ctx)
-	for _, c := range slices.Backward(copies) {
-		if c.QueueID == id && id != "" && c.ScoredBy == "" && err == nil {
-			e := explanation{Message: client.Mark{Finding: client.Finding{Status: c.Status}, Delivery: c.Delivery, At: c.At}}
-			if c.Now == client.Spam {
-				e.Later, err = explainLateSpam(ctx, node, c)
-			}
-			all = append(all, e)
-		}
-	}
-	if err == nil && len(all) == 0 {
-		err = errUnknownID
-	}
-	return all, err
-}
-
-// explainLateSpam looks for a key by which a copy has become spam: the network's, since no undo at the site ends that, or else the site's.
-func explainLateSpam(ctx context.Context, node *client.Client, c client.Copy) (*explanation, error) {
-	by := func(f client.Finding) *explanation {
-		f.Status, f.Score = client.Spam, judge.SpamScore
-		match := client.Match{Fingerprint: f.Fingerprint, Kind: client.Whole, Spam: true}
-		return &explanation{Message: client.Mark{Finding: f, Match: match, Why: history.Reason(f, match)}}
-	}
-	keys := c.Keys[lo.Ternary(c.Words == "", 1, 0):] // The first may be in the count of deliveries.
-	status, err := node.Status(ctx)
+	keys := lo.UniqMap(all, func(e explanation, _ int) string { return e.Message.Fingerprint })
+	copies, err := node.CopiesNow(ctx, keys...)
 	if err != nil {
 		return nil, err
 	}
-	for _, scheme := range status.Schemes {
-		found, err := node.AllLookups(ctx, keys, scheme)
-		if err != nil {
-			return nil, err
+	for _, c := range slices.Backward(copies) {
+		if c.QueueID != id || id == "" {
+			continue
 		}
-		for _, v := range found.Results {
-			if v.Status == client.Popular || v.Remembered != nil && !v.Remembered.Reported {
-				return by(client.Finding{Fingerprint: v.Fingerprint, Scheme: scheme, Count: v.Count}), nil
-			}
+		i := slices.IndexFunc(all, func(e explanation) bool { return e.Message.Delivery == c.Delivery })
+		if i < 0 && c.ScoredBy == "" {
+			i, all = len(all), append(all, explanation{Message: client.Mark{Finding: client.Finding{Status: c.Status}, Delivery: c.Delivery, At: c.At}})
 		}
-	}
-	var most client.LocalEvidence
-	var later *explanation
-	for _, key := range keys {
-		site, err := node.LocalEvidence(ctx, key)
-		if err != nil {
-			return nil, err
-		}
-		if len(site.Reports) > len(most.Reports) {
-			most, later = site, by(client.Finding{Fingerprint: key, Local: true})
+		if i >= 0 && c.SpamBy != nil && all[i].Message.Status != client.Spam {
+			later := all[i].Message
+			later.Finding, later.Match = *c.SpamBy, client.Match{Fingerprint: c.SpamBy.Fingerprint, Kind: client.Whole, Spam: true}
+			later.Why = history.Reason(later.Finding, later.Match)
+			all[i].Later = &explanation{Message: later}
 		}
 	}
-	return later, nil
+	if len(all) == 0 {
+		return nil, errUnknownID
+	}
+	return all, nil
 }
 
 // maxSearched is the most that a node gives.
@@ -183,11 +152,11 @@ func explainFile(ctx context.Context, node *client.Client, in io.Reader, name, r
 		mark.Why = history.Reason(mark.Finding, mark.Match)
 		mark.Entry, _ = allow.SenderEntry(m.From, m.Aligned) // Not every address can have one.
 	}
+	if now.Score > e.Message.Score {
+		e.Later = &explanation{Message: client.Mark{Finding: now.Finding, Aligned: m.Aligned}, file: e.file}
+		describe(&e.Later.Message)
+	}
 	if e.Message.Score == 0 {
-		if now.Score > 0 {
-			e.Later = &explanation{Message: client.Mark{Finding: now.Finding, Aligned: m.Aligned}, file: e.file}
-			describe(&e.Later.Message)
-		}
 		return []explanation{e}, nil
 	}
 	describe(&e.Message)
@@ -232,7 +201,9 @@ func addEvidence(ctx context.Context, node *client.Client, all []explanation, fl
 func (e *explanation) addEvidence(ctx context.Context, node *client.Client) (err error) {
 	if e.Later != nil {
 		e.Later.flags = e.flags
-		return e.Later.addEvidence(ctx, node)
+		if err := e.Later.addEvidence(ctx, node); err != nil {
+			return err
+		}
 	}
 	m := e.Message
 	if m.Score == 0 || m.Fingerprint == "" {

@@ -48,14 +48,14 @@ func (e explanation) show(w io.Writer) {
 	} else {
 		showLines(w, "Score", describeScore(m.Finding))
 	}
+	if m.Score > 0 {
+		e.showCause(w)
+	}
 	if e.Later != nil {
 		showLines(w, "Now", "another copy would get "+describeScore(e.Later.Message.Finding))
 		e.Later.showCause(w)
 		showLines(w, "To undo", e.Later.remedies()...)
 		return
-	}
-	if m.Score > 0 {
-		e.showCause(w)
 	}
 	if e.Now != nil && !e.Unheaded {
 		showLines(w, "Now", "another copy would get "+describeScore(*e.Now))

@@ -62,8 +62,7 @@ type Watcher struct {
 	gap      gap
 	unjudged unjudged
 	exempt   exempt
-	// siteCursor is that of the site's own reports.
-	siteCursor string
+	site     site
 	// began is the first Since, or else when the watcher first asked.
 	began time.Time
 }
@@ -164,7 +163,7 @@ func (w *Watcher) poll(ctx context.Context) (events []Event, err error) {
 	}
 	events = slices.DeleteFunc(events, w.isRepeat)
 	if len(uncleared) > 0 { // What was listed while it was cleared has yet to be told.
-		changes.Cursor = ""
+		changes.Cursor, w.site.cursor = "", ""
 	}
 	if changes.Reset {
 		w.listed = map[item]string{}

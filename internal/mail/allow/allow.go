@@ -48,6 +48,8 @@ type List struct {
 	postmaster bool
 	// idle has the line and the cause of each entry that was left out, since no mail can match it.
 	idle []error
+	// traced is nil while there is no entry.
+	traced *traced
 }
 
 // Parse reads a list, of which every entry must be able to match. Its error names the line.
@@ -61,7 +63,7 @@ func Parse(text []byte) (List, error) {
 
 // parseSaved fails only at a line that is no entry. One that can match nothing costs the others nothing.
 func parseSaved(text []byte) (List, error) {
-	list := List{entries: map[entry]bool{}, patterns: map[string][]string{}}
+	var list List
 	for i, line := range strings.Split(string(plaintext.Decode(text)), "\n") {
 		words := strings.Fields(line)
 		if comment := slices.IndexFunc(words, func(w string) bool { return w[0] == '#' }); comment >= 0 {
@@ -83,7 +85,7 @@ func parseSaved(text []byte) (List, error) {
 
 // with returns a list that has the entries of both.
 func (l List) with(other List) List {
-	both, _ := Parse(nil)
+	var both List
 	for _, entries := range []map[entry]bool{l.entries, other.entries} {
 		for e := range entries {
 			if !both.entries[e] {
@@ -100,10 +102,27 @@ func (l *List) add(words []string) error {
 		return err
 	}
 	if e.kind == KindClient {
-		networks, err := access.ParseNetworks([]string{e.value})
-		if err != nil {
+		if _, err := access.ParseNetworks([]string{e.value}); err != nil {
 			return err
 		}
+	}
+	if l.traced == nil {
+		l.traced = new(traced)
+	}
+	if !l.entries[e] {
+		l.traced.add(e)
+		l.put(e)
+	}
+	return nil
+}
+
+// put takes an entry that has been checked.
+func (l *List) put(e entry) {
+	if l.entries == nil {
+		l.entries, l.patterns = map[entry]bool{}, map[string][]string{}
+	}
+	if e.kind == KindClient {
+		networks, _ := access.ParseNetworks([]string{e.value})
 		l.clients = append(l.clients, networks...)
 	}
 	l.entries[e] = true
@@ -114,7 +133,6 @@ func (l *List) add(words []string) error {
 		l.patterns[e.kind] = append(l.patterns[e.kind], e.value)
 	}
 	l.postmaster = l.postmaster || e.kind == KindRecipient && strings.HasPrefix(e.value, Postmaster+"@")
-	return nil
 }
 
 // matches takes a pattern that has a wildcard.

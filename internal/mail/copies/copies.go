@@ -1,5 +1,5 @@
 // Package copies notes which messages a relay has received under which keys, so that they can be found once one is listed or cleared.
-// It keeps no address, subject or text.
+// It keeps no subject or text, and of an address only the domain and a hash.
 package copies
 
 import (
@@ -13,18 +13,33 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/node/spool"
 )
 
 const (
 	maxAge = 7 * 24 * time.Hour
 	// budgetBytes holds about 250,000 messages.
-	budgetBytes = 128 << 20
+	budgetBytes = 160 << 20
 	// A page ends with the part in which it reaches pageCopies.
 	pageCopies = 2000
 	// unjudged is among the keys of such a copy's line.
 	unjudged = "unjudged"
 )
+
+// Record is a copy, with what it takes to judge it again. The rest is for no client.
+type Record struct {
+	client.Copy
+	Trace allow.Trace `json:"trace,omitzero"`
+	// Sparing has the further keys by which it can be allowed or cleared, in hex.
+	Sparing []string `json:"sparing,omitempty"`
+}
+
+// Page has some records, in the order in which they were noted. If there are more, Next says from where.
+type Page struct {
+	Copies []Record
+	Next   uint64
+}
 
 // Log is safe for concurrent use. Each line of its spool has a copy's keys, a tab, and the copy in JSON.
 type Log struct {
@@ -46,12 +61,12 @@ func New(dir string) *Log {
 
 // Begin must come before a message is looked up, and add be called after. So whoever sees a listing, and then
 // calls Find, gets every message that was looked up too early for it. A nil log keeps nothing.
-func (l *Log) Begin() (add func(client.Copy)) {
+func (l *Log) Begin() (add func(Record)) {
 	if l == nil {
-		return func(client.Copy) {}
+		return func(Record) {}
 	}
 	l.judging.RLock()
-	return func(c client.Copy) {
+	return func(c Record) {
 		defer l.judging.RUnlock()
 		keys := c.Keys
 		if c.ScoredBy != "" && !slices.Contains(keys, c.ScoredBy) {
@@ -68,9 +83,9 @@ func (l *Log) Begin() (add func(client.Copy)) {
 }
 
 // Find returns a page of the copies that a query asks for. Its keys are in lower case.
-func (l *Log) Find(q client.CopyQuery) (page client.Copies, err error) {
+func (l *Log) Find(q client.CopyQuery) (page Page, err error) {
 	l.judging.Lock()
-	page.Copies = []client.Copy{}
+	page.Copies = []Record{}
 	l.judging.Unlock()
 
 	l.finding.Lock()
@@ -112,7 +127,7 @@ func hasAny(sorted, hashes []uint32) bool {
 }
 
 // search reads a part, and indexes it.
-func (l *Log) search(p spool.Part, wanted map[string]bool) (found []client.Copy, err error) {
+func (l *Log) search(p spool.Part, wanted map[string]bool) (found []Record, err error) {
 	lines, err := l.Read(p)
 	if err != nil {
 		return nil, err
@@ -125,7 +140,7 @@ func (l *Log) search(p spool.Part, wanted map[string]bool) (found []client.Copy,
 			index, matches = append(index, crc32.ChecksumIEEE(key)), matches || wanted[string(key)]
 		}
 		if matches {
-			if c := (client.Copy{}); json.Unmarshal(text, &c) == nil { // A power cut may have left zeros.
+			if c := (Record{}); json.Unmarshal(text, &c) == nil { // A power cut may have left zeros.
 				found = append(found, c)
 			}
 		}

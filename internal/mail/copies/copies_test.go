@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
@@ -15,7 +18,7 @@ func key(i int) string { return fmt.Sprintf("%040x", i) }
 func receive(l *Log, from, to, keys int) {
 	for i := from; i < to; i++ {
 		id := client.Delivery{Server: "mx.example.org", QueueID: fmt.Sprint(i), MessageID: fmt.Sprintf("<%032d@sender.example>", i)}
-		l.Begin()(client.Copy{Delivery: id, At: time.Now(), Status: client.NotPopular, Keys: []string{key(i % keys)}})
+		l.Begin()(Record{Copy: client.Copy{Delivery: id, At: time.Now(), Status: client.NotPopular, Keys: []string{key(i % keys)}}})
 		if i%500 == 0 {
 			rulestest.Must(l.Parts(0))
 		}
@@ -56,7 +59,7 @@ func TestAMessageThatIsBeingLookedUpIsWaitedFor(t *testing.T) {
 	for len(found) == 0 && l.judging.TryRLock() {
 		l.judging.RUnlock()
 	}
-	add(client.Copy{Delivery: client.Delivery{QueueID: "A"}, ScoredBy: key(1)})
+	add(Record{Copy: client.Copy{Delivery: client.Delivery{QueueID: "A"}, ScoredBy: key(1)}})
 	if ids := <-found; len(ids) != 1 {
 		t.Errorf("found %v", ids)
 	}
@@ -81,7 +84,8 @@ func BenchmarkFind(b *testing.B) {
 func TestAQuarterOfAMillionUsualMessagesFit(t *testing.T) {
 	l := New(t.TempDir())
 	id := client.Delivery{Server: "mx.relay5.example", QueueID: "4C1F62A0B31", MessageID: "<20270109070000.0123456789AB@mail.sender.example>"}
-	l.Begin()(client.Copy{Delivery: id, Status: client.Stale, Keys: []string{key(1), key(2), key(3)}})
+	m := client.Message{From: "news@sender.example", Recipients: []string{"ada@relay5.example"}, Client: "198.51.100.77"}
+	l.Begin()(Record{Copy: client.Copy{Delivery: id, Status: client.Stale, Keys: []string{key(1), key(2), key(3)}}, Trace: allow.List{}.Trace(m)})
 	if size := len(rulestest.Must(l.Read(rulestest.Must(l.Parts(0))[0]))); 250_000*size > budgetBytes {
 		t.Errorf("one takes %d bytes", size)
 	}
@@ -99,7 +103,7 @@ func TestThatACopyWasExemptOutlastsARestart(t *testing.T) {
 		t.Fatalf("the copies are %q (%v)", find(l), err)
 	}
 	l = New(dir)
-	found := rulestest.Must(l.Find(client.CopyQuery{})).Copies
+	found := lo.Map(rulestest.Must(l.Find(client.CopyQuery{})).Copies, func(r Record, _ int) client.Copy { return r.Copy })
 	if err := l.TrackExempt(found); err != nil || found[0].WasExempt || !found[1].WasExempt {
 		t.Errorf("found %+v (%v)", found, err)
 	}

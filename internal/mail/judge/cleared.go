@@ -3,12 +3,26 @@ package judge
 // This file decides whether a clearing covers a message.
 
 import (
-	"encoding/hex"
 	"slices"
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 )
+
+// A Recaller is a [Network] that can be stale. It says what it knew last, on which nothing may be scored.
+type Recaller interface {
+	WasCleared(key []byte) bool
+	WasListed(key []byte) bool
+}
+
+// lastCleared says whether a key with this verdict is cleared, as far as the node has heard.
+func lastCleared(n Network, key []byte, v client.Verdict) bool {
+	if v.Status != client.Stale || v.Cleared {
+		return v.Cleared
+	}
+	past, recalls := n.(Recaller)
+	return recalls && past.WasCleared(key)
+}
 
 // covering fits the requests for all mail with some words, and those for the one message that has this whole.
 func covering(copyKey, whole []byte) func(keys []string) bool {
@@ -18,33 +32,24 @@ func covering(copyKey, whole []byte) func(keys []string) bool {
 	}
 }
 
-// clearing looks for one of any of a message's own keys. But if it is listed as spam
-// by itself, requests for one other message with its words do not count.
-func clearing(n Network, plan Plan, spam SpamPlan) (f client.Finding, cleared bool) {
+// clearing looks for one of any of a message's own keys. But if the network's reports or the site's make it spam,
+// requests for one other message with its words do not count. While the node cannot be sure of a clearing, the finding is stale.
+func clearing(n, site Network, plan Plan, spam SpamPlan) (f client.Finding, covered bool) {
 	// Not the key of a message that it returns, or spam would enclose a cleared one.
 	for _, key := range append(present(plan.own), spam.Own...) {
 		v := n.LookUp(n.Schemes()[0], key)
-		if !v.Cleared {
+		if !lastCleared(n, key, v) {
 			continue
 		}
-		if own := gravestOf(n, spam.Marks); !isFirm(own) && own.Status != client.Stale || n.ClearedBy(key, covering(plan.own, spam.Marks[0])) {
+		marks := spam.marks()
+		reports := graver(gravestOf(n, marks), gravestOf(site, marks))
+		unreported := !isFirm(reports) && reports.Status != client.Stale
+		switch meant := unreported || n.ClearedBy(key, covering(plan.own, marks[0])); {
+		case meant && v.Cleared:
 			return client.Finding{Status: client.Cleared, Fingerprint: withKey(v, key).Fingerprint}, true
+		case meant || !isFirm(reports):
+			f, covered = client.Finding{Status: client.Stale, Scheme: v.Scheme, Fingerprint: withKey(v, key).Fingerprint}, true
 		}
 	}
-	return f, false
+	return f, covered
 }
-
-// find returns what the network says of a message.
-func find(n Network, plan Plan, spam SpamPlan, named bool) client.Finding {
-	if f, cleared := clearing(n, plan, spam); cleared {
-		return f
-	}
-	f := spam.outweigh(n, plan.lookUp(n, named))
-	if len(spam.Marks)+len(spam.Loose) > 0 && f.Fingerprint != hex.EncodeToString(spam.Own[0]) {
-		f.Whole = hex.EncodeToString(spam.Own[0][:wholeBytes])
-	}
-	return f
-}
-
-// wholeBytes of that key are enough to show that a saved copy has been changed.
-const wholeBytes = 4

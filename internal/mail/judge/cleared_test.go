@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/copies"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 )
 
@@ -50,7 +51,7 @@ func TestACopyIsExemptOnceItsMessageIsClearedOrAllowed(t *testing.T) {
 	exempt := func(cleared string) bool {
 		all, _ := hex.DecodeString(cleared)
 		spam := &eagerNetwork{status: client.Popular, listed: map[string]bool{whole: true}}
-		return j.Exempt(clearedKeys{spam, slices.Collect(slices.Chunk(all, fingerprint.Size))}, c)
+		return j.Review(clearedKeys{spam, slices.Collect(slices.Chunk(all, fingerprint.Size))}, copies.Record{Copy: c}, time.Now()).Exempt
 	}
 	for cleared, want := range map[string]bool{"": false, words: true, whole: true, words + hex.EncodeToString(fingerprint.NarrowKey(raw)): false} {
 		if exempt(cleared) != want {

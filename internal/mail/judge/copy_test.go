@@ -6,12 +6,17 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/copies"
 	"tallyfold.org/tallyfold/internal/mail/onsite"
 )
 
+func (j *Judge) copyWith(m client.Message, f client.Finding, now time.Time) copies.Record {
+	return copyOf(j.suitFor(m, now), verdict{Finding: f}, j.Allowed.List(), now)
+}
+
 func TestACopyThatWaitedIsDatedWhenItCame(t *testing.T) {
 	now := time.Unix(1_800_000_000, 0)
-	if c := copyOf(client.Message{WaitedMS: 60_000}, Plan{}, SpamPlan{}, client.Finding{}, now); now.Sub(c.At) != time.Minute || !c.Noted().Equal(now) {
+	if c := newJudge(t).copyWith(client.Message{WaitedMS: 60_000}, client.Finding{}, now); now.Sub(c.At) != time.Minute || !c.Noted().Equal(now) {
 		t.Errorf("it came at %v, and was noted at %v", c.At, c.Noted())
 	}
 }
@@ -19,12 +24,11 @@ func TestACopyThatWaitedIsDatedWhenItCame(t *testing.T) {
 func TestWhatReportsNowMakeOfACopy(t *testing.T) {
 	for _, signer := range []string{"", "a.example"} {
 		j, m, now := newJudge(t), message(campaigned, signer), time.Now()
-		plan, spam := j.plans(m, now)
-		early := copyOf(m, plan, spam, client.Finding{Status: client.NotPopular}, now)
-		late := copyOf(m, plan, spam, client.Finding{Status: client.Spam, Score: spamScore, Fingerprint: "aa"}, now)
+		early := j.copyWith(m, client.Finding{Status: client.NotPopular}, now)
+		late := j.copyWith(m, client.Finding{Status: client.Spam, Score: spamScore, Fingerprint: "aa"}, now)
 		for name, tc := range map[string]struct {
 			n    Network
-			c    client.Copy
+			c    copies.Record
 			want string
 		}{
 			"it is reported":         {denounced(t, m, client.Popular), early, client.Spam},
@@ -35,8 +39,8 @@ func TestWhatReportsNowMakeOfACopy(t *testing.T) {
 			"it lapsed, unseen":      {&eagerNetwork{}, early, ""},
 			"the node is stale":      {denounced(t, m, client.Stale), early, ""},
 		} {
-			if tc.c.Exempt = j.Exempt(tc.n, tc.c); j.Now(tc.n, tc.c, now) != tc.want {
-				t.Errorf("signed by %q, if %s: got %q, want %q", signer, name, j.Now(tc.n, tc.c, now), tc.want)
+			if got := j.Review(tc.n, tc.c, now).Now; got != tc.want {
+				t.Errorf("signed by %q, if %s: got %q, want %q", signer, name, got, tc.want)
 			}
 		}
 	}
@@ -45,14 +49,13 @@ func TestWhatReportsNowMakeOfACopy(t *testing.T) {
 // A sweep puts what is not spam back in the inbox.
 func TestOnlyAWithdrawalUndoesTheSitesReportOfACopy(t *testing.T) {
 	j, m, now, file := newJudge(t), message(campaigned, ""), time.Now(), filepath.Join(t.TempDir(), onsite.ReportsFile)
-	plan, spam := j.plans(m, now)
-	c := copyOf(m, plan, spam, client.Finding{Status: client.Spam, Score: spamScore, Fingerprint: "aa", Local: true}, now)
+	c := j.copyWith(m, client.Finding{Status: client.Spam, Score: spamScore, Fingerprint: "aa", Local: true}, now)
 	check := func(err error, after time.Duration, want string) {
 		t.Helper()
 		if err == nil {
 			j.Site, err = onsite.Open(file, onsite.Rules{})
 		}
-		if got := j.Now(Alone{}, c, now.Add(after)); err != nil || got != want {
+		if got := j.Review(Alone{}, c, now.Add(after)).Now; err != nil || got != want {
 			t.Fatalf("after %v it is %q, want %q (%v)", after, got, want, err)
 		}
 	}

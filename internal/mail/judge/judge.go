@@ -66,53 +66,33 @@ type Judge struct {
 // Judge reports a message, and finds out whether it is bulk. The finding stands even
 // if there is an error, which says why a key was not reported as asked.
 func (j *Judge) Judge(n Network, m client.Message, now time.Time) (f client.Finding, unreported error) {
-	domain := m.From[strings.LastIndexByte(m.From, '@')+1:]
-	if m.Aligned && j.Senders.Knows(domain, now) {
+	if j.knows(m, now) {
 		f.Status = client.Known
 		j.learnFromKnown(m, now)
-	} else {
-		plan, spam := j.plans(m, now)
-		stamps, claims := Observations(n.Schemes(), plan.Report)
-		unreported = errors.Join(append(n.Observe(stamps), n.Observe(claims)...)...)
-		if errors.Is(unreported, ErrPutOff) {
-			return f, unreported
-		}
-		add := j.Copies.Begin()
-		defer func() { add(copyOf(m, plan, spam, asDelivered(m, f), now)) }()
-		j.countCopy(m, plan.Report, now)
-		f = j.weigh(n, plan, spam, m.Named, now)
-		j.learn(m, plan, f, now)
-		f = j.unlessAllowed(m, plan, spam, f)
+		j.note(m, verdict{Finding: f}, now)
+		return f, nil
 	}
-	j.note(m, asDelivered(m, f), now)
-	return f, unreported
-}
-
-func (j *Judge) unlessAllowed(m client.Message, plan Plan, spam SpamPlan, f client.Finding) client.Finding {
-	m.Keys = slices.Concat(m.Keys, asKeys(spam.Own))
-	if f.Score > 0 {
-		m.Keys = slices.Concat(m.Keys, hintKeys(plan, spam))
+	s, list := j.suitFor(m, now), j.Allowed.List()
+	stamps, claims := Observations(n.Schemes(), s.plan.Report)
+	unreported = errors.Join(append(n.Observe(stamps), n.Observe(claims)...)...)
+	if errors.Is(unreported, ErrPutOff) {
+		return f, unreported
 	}
-	if kind, ok := j.Allowed.List().Match(m); ok {
-		return client.Finding{Status: client.Allowed, Reason: kind, Scheme: f.Scheme, Fingerprint: f.Fingerprint}
-	}
-	return f
+	var v verdict
+	add := j.Copies.Begin()
+	defer func() { add(copyOf(s, v.asDelivered(m), list, now)) }()
+	j.countCopy(m, s.plan.Report, now)
+	v = j.decide(n, list, s, now)
+	j.learn(m, s.plan, v.weighed, now)
+	j.note(m, v.asDelivered(m), now)
+	return v.Finding, unreported
 }
 
 // Forecast returns what a message would get now, and all the keys that could give it a score. It changes nothing.
 func (j *Judge) Forecast(n Network, m client.Message, now time.Time) (client.Finding, []client.Match) {
-	domain, keys := m.From[strings.LastIndexByte(m.From, '@')+1:], lo.Values(j.matchesOf(m))
+	keys := lo.Values(j.matchesOf(m))
 	slices.SortFunc(keys, func(a, b client.Match) int { return strings.Compare(a.Fingerprint, b.Fingerprint) })
-	if m.Aligned && j.Senders.Knows(domain, now) {
-		return client.Finding{Status: client.Known}, keys
-	}
-	plan, spam := j.plans(m, now)
-	return j.unlessAllowed(m, plan, spam, j.weigh(n, plan, spam, m.Named, now)), keys
-}
-
-// hintKeys are matched with the allow list, since the operator may have allowed any key that a header has shown.
-func hintKeys(plan Plan, spam SpamPlan) []client.Key {
-	return asKeys(plan.Header, plan.Body, spam.Hints, spam.Weak, spam.Origins)
+	return j.decide(n, j.Allowed.List(), j.suitFor(m, now), now).Finding, keys
 }
 
 // Observations claims a key even if it has a stamp. Each scheme is counted apart, so a campaign

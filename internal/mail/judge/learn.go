@@ -9,16 +9,17 @@ import (
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 )
 
-// plans chooses the keys of a message whose sender is not known, by what the relay has learnt.
-func (j *Judge) plans(m client.Message, now time.Time) (Plan, SpamPlan) {
+// suitFor chooses the keys of a message whose sender is not known, by what the relay has learnt.
+func (j *Judge) suitFor(m client.Message, now time.Time) suit {
 	familiar := m.Aligned && j.Senders.Familiar(authorsDomain(m), now)
-	spam := SpamPlanFor(j.withoutSharedNetwork(m), familiar, &j.Stock)
+	s := suit{Message: m, spam: SpamPlanFor(j.withoutSharedNetwork(m), familiar, &j.Stock)}
 	// Each issue of a newsletter has traits of the last. Anybody can forge an address, so reports of spam still count.
 	// An author's first day is not spared, or a campaign's first copy would spare the rest.
 	if author, mailing := fingerprint.Author(m, now); j.Stock.Regulars.Has(author) && !j.Stock.Regulars.Has(mailing) {
 		m.Traits = nil
 	}
-	return PlanFor(m, familiar, &j.Stock), spam
+	s.plan = PlanFor(m, familiar, &j.Stock)
+	return s
 }
 
 func (j *Judge) learnFromKnown(m client.Message, now time.Time) {

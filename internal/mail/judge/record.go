@@ -21,11 +21,12 @@ type record struct {
 	mu          sync.Mutex
 	byStatus    map[string]uint64
 	local       uint64
+	stale       uint64
 	spamReports uint64
 }
 
 // add returns the message's number, if it is marked.
-func (r *record) add(f client.Finding) (number uint64) {
+func (r *record) add(f verdict) (number uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.byStatus == nil {
@@ -35,6 +36,9 @@ func (r *record) add(f client.Finding) (number uint64) {
 	if f.Local {
 		r.local++
 	}
+	if f.Status == client.Stale || f.blind && f.Local {
+		r.stale++
+	}
 	return lo.Ternary(f.Marked(), r.marked(), 0)
 }
 
@@ -43,8 +47,8 @@ func (r *record) marked() uint64 {
 }
 
 // note counts a message, and adds it to the history if it has a score. One that was kept has had its header long before.
-func (j *Judge) note(m client.Message, f client.Finding, now time.Time) {
-	number := j.record.add(f)
+func (j *Judge) note(m client.Message, v verdict, now time.Time) {
+	number, f := j.record.add(v), v.Finding
 	if f.Score == 0 || m.Kept {
 		return
 	}
@@ -113,7 +117,7 @@ func (j *Judge) Counters() map[string]uint64 {
 		"mail_spam_reports":   r.spamReports,
 		"mail_scored_locally": r.local,
 		"mail_known":          r.byStatus[client.Known],
-		"mail_stale":          r.byStatus[client.Stale],
+		"mail_stale":          r.stale,
 		"mail_unavailable":    r.byStatus[client.Unavailable],
 		"mail_uncounted":      r.byStatus[client.Uncounted],
 	}

@@ -51,27 +51,27 @@ type siteView struct {
 	now      time.Time
 }
 
+func (j *Judge) siteView(n Network, now time.Time) Network {
+	if j.Site == nil {
+		return Alone{}
+	}
+	return siteView{evidence: j.Site, network: n, now: now}
+}
+
 func (s siteView) LookUp(_ string, key []byte) client.Verdict {
 	v := s.evidence.Verdict(key, s.now)
 	if v.Status != client.NotPopular || v.Remembered != nil {
-		v.Cleared = s.network.LookUp(s.network.Schemes()[0], key).Cleared
+		v.Cleared = lastCleared(s.network, key, s.network.LookUp(s.network.Schemes()[0], key))
 	}
 	return v
 }
 
-func (s siteView) ClearedBy(key []byte, fit func([]string) bool) bool {
-	return s.network.ClearedBy(key, fit)
-}
-
-// weigh returns the network's finding, unless the site's own scores more. That has no count, so it never has mail refused.
-func (j *Judge) weigh(n Network, plan Plan, spam SpamPlan, named bool, now time.Time) (f client.Finding) {
-	n.Read(func() { f = find(n, plan, spam, named) })
-	if j.Site == nil || f.Status == client.Cleared {
-		return f
-	}
-	if own := find(siteView{evidence: j.Site, network: n, now: now}, plan, spam, named); own.Score > f.Score {
-		own.Local = true
-		return own
+// sightedHere returns what the site's count of recipients says of a message. A post to a list has many too,
+// so that is only a hint until somebody has reported the message.
+func sightedHere(site Network, s suit) client.Finding {
+	f := s.plan.lookUp(site, s.Named)
+	if f.Score > relatedScore && gravestOf(site, s.spam.marks()).Score == 0 {
+		f.Status, f.Score = client.Related, relatedScore
 	}
 	return f
 }
@@ -122,13 +122,18 @@ func filledIn(r client.Reporter) client.Reporter {
 	return r
 }
 
-// Withdraw ends the reports of a message, or if there is none, all that have a key. Only the operator can end another's.
+// Withdraw ends the reports of a message, and those of other copies that mark it. If there is none, it ends all that have a key.
+// Only the operator can end another's.
 func (j *Judge) Withdraw(by client.Reporter, m *client.Message, key []byte, now time.Time) ([]client.LocalReport, error) {
-	if m != nil {
-		key = nameOf(*m)
+	theirs := func(r client.LocalReport) bool { return by.By == client.ByOperator || r.Reporter == filledIn(by) }
+	if m == nil {
+		return j.Site.Reports.Withdraw(key, theirs, now)
 	}
-	return j.Site.Reports.Withdraw(key, func(r client.LocalReport) bool {
-		meant := m == nil || r.Message == hex.EncodeToString(key)
-		return meant && (by.By == client.ByOperator || r.Reporter == filledIn(by))
-	}, now)
+	name := nameOf(*m)
+	ended, err := j.Site.Reports.Withdraw(name, func(r client.LocalReport) bool { return r.Message == hex.EncodeToString(name) && theirs(r) }, now)
+	for _, key := range j.suitFor(*m, now).spam.marks() {
+		more, failed := j.Site.Reports.Withdraw(key, theirs, now)
+		ended, err = append(ended, more...), cmp.Or(err, failed)
+	}
+	return ended, err
 }

@@ -5,7 +5,6 @@ package judge
 import (
 	"bytes"
 	"slices"
-	"strings"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
@@ -15,9 +14,6 @@ import (
 
 // Rspamd greylists what scores 4, and SpamAssassin needs one more point to call it spam.
 const spamScore, suspectScore = 4, 2
-
-// SpamScore is that of the status spam.
-const SpamScore = spamScore
 
 var weakKinds = []string{client.Subject, client.ReplyTo, client.Link}
 
@@ -91,6 +87,9 @@ func (p *SpamPlan) weigh(m client.Message, familiar bool, shared, owned, signed 
 	}
 }
 
+// marks returns all the keys whose listing makes the message spam, the exact one first.
+func (p SpamPlan) marks() [][]byte { return slices.Concat(p.Marks, p.Loose) }
+
 func present(keys ...[]byte) [][]byte {
 	return slices.DeleteFunc(keys, func(key []byte) bool { return key == nil })
 }
@@ -148,7 +147,7 @@ func (p SpamPlan) outweigh(n Network, sighted client.Finding) client.Finding {
 // Denounce returns the status of a message that has been called spam, and the keys that are to be reported for it.
 func (j *Judge) Denounce(r client.SpamReport, now time.Time) (status string, keys []client.Key) {
 	m := r.Message
-	switch known := j.Senders.Knows(m.From[strings.LastIndexByte(m.From, '@')+1:], now); {
+	switch known := j.Senders.Knows(authorsDomain(m), now); {
 	case known && m.Aligned:
 		return client.Known, nil
 	case known && r.Unchecked:

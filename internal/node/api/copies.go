@@ -36,16 +36,17 @@ func (s *server) copies(r *http.Request) (any, error) {
 		}
 		q.Fingerprints[i] = hex.EncodeToString(item.Fingerprint())
 	}
-	page, err := s.local.Mail.Copies.Find(q)
+	found, err := s.local.Mail.Copies.Find(q)
 	if err != nil {
 		return nil, refuse(http.StatusInsufficientStorage, "%v", err)
 	}
-	view := s.view()
-	for i, c := range page.Copies {
-		page.Copies[i].Exempt = s.local.Mail.Exempt(view, c)
-		if q.Now {
-			page.Copies[i].Now = s.local.Mail.Now(view, page.Copies[i], time.Now())
+	view, page := s.view(), client.Copies{Copies: []client.Copy{}, Next: found.Next}
+	for _, record := range found.Copies {
+		c := s.local.Mail.Review(view, record, time.Now())
+		if !q.Now {
+			c.Now, c.SpamBy = "", nil
 		}
+		page.Copies = append(page.Copies, c)
 	}
 	if err := s.local.Mail.Copies.TrackExempt(page.Copies); err != nil {
 		return nil, refuse(http.StatusInsufficientStorage, "%v", err)

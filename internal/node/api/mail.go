@@ -258,6 +258,15 @@ func (v *mailView) ClearedBy(key []byte, fit func(keys []string) bool) bool {
 	return v.server.local.Clearings.ClearedBy(key, fit)
 }
 
+func (v *mailView) WasCleared(key []byte) bool { return v.server.local.Clearings.Cleared(key) }
+
+func (v *mailView) WasListed(key []byte) bool {
+	return slices.ContainsFunc(v.Schemes(), func(scheme string) bool {
+		_, listed, _ := v.server.local.Past.Search(checkedItem(scheme, key), v.now)
+		return listed
+	})
+}
+
 func (v *mailView) Keep(scheme string, fingerprint []byte) {
 	v.server.local.Past.Keep(checkedItem(scheme, fingerprint))
 }
