@@ -51,6 +51,8 @@ type Message struct {
 	ListID       string   `json:"list_id,omitempty" doc:"The name in its List-Id header."`
 	ListSigned   bool     `json:"list_signed,omitempty" doc:"The list's domain has signed that header."`
 	Recipients   []string `json:"recipients,omitempty" doc:"All those of the envelope, or none."`
+	Readers      []string `json:"readers,omitempty" doc:"The recipients that are to be counted as the site's own, if they are not just those."`
+	Outgoing     bool     `json:"outgoing,omitempty" doc:"It is the site's own mail, so none of its recipients is counted."`
 	Client       string   `json:"client,omitempty" doc:"The IP address that delivered it."`
 	Unanswered   bool     `json:"unanswered,omitempty" doc:"It has been delivered as unavailable, and is sent again to be counted and noted."`
 	Kept         bool     `json:"kept,omitempty" doc:"The filter has kept it to send again. The node answers once its keys are on disk, and fails if it may take them later."`

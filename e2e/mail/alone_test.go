@@ -110,7 +110,7 @@ func (u mailUsers) moveFromJunk(user, to string) {
 	u.do(user, "CREATE "+to, "SELECT Junk", "MOVE * "+to)
 }
 
-func TestAloneCopiesToManyRecipientsAtTwoHostsAreBulk(t *testing.T) {
+func TestAloneCopiesToManyRecipientsAtTwoHostsHintUntilOneIsReported(t *testing.T) {
 	t.Parallel()
 	site := setUpAlone(t)
 	hosts := []*relay{site.host("mx1", byTheGuide(t)), site.host("mx2", byTheGuide(t))}
@@ -120,8 +120,11 @@ func TestAloneCopiesToManyRecipientsAtTwoHostsAreBulk(t *testing.T) {
 	for i := 1; i < 9; i++ {
 		hosts[i%2].expect(fmt.Sprint("user", i), personalised(i%7), unscored)
 	}
-	hosts[1].expect("user9", personalised(2), local(client.Popular, 3))
-	hosts[0].expect("user10", personalised(3), local(client.Popular, 3))
+	hosts[1].expect("user9", personalised(2), local(client.Related, 1))
+	hosts[0].expect("user10", personalised(3), local(client.Related, 1))
+	site.tallyfold(personalised(1), "report", "--spam", "--user", "user1")
+	hosts[1].expect("user11", personalised(2), local(client.Popular, 3))
+	hosts[0].expect("user12", personalised(3), local(client.Popular, 3))
 	hosts[0].expect("user10", letter("choir.example", 0, news), unscored)
 }
 

@@ -73,6 +73,12 @@ service imap-login {
     port = $PORT
   }
 }
+namespace inbox {
+  inbox = yes
+  mailbox Papierkorb {
+    special_use = \Trash
+  }
+}
 !include 95-tallyfold.conf
 `
 

@@ -13,10 +13,8 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/node/pleas"
 )
-
-// spreadWithin is how long a client waits for its plea to reach most of the neighbours.
-const spreadWithin = 15 * time.Second
 
 // pleader is a [pleas.Node].
 type pleader struct {
@@ -40,7 +38,7 @@ func (p pleader) Current() (time.Time, error) {
 }
 
 func (p pleader) Spread(plea *clearing.Plea) bool {
-	for end := time.Now().Add(spreadWithin); time.Now().Before(end); time.Sleep(peer.TickEvery / 2) {
+	for end := time.Now().Add(pleas.SpreadWithin); time.Now().Before(end); time.Sleep(peer.TickEvery / 2) {
 		if p.holds(func() bool { return p.exchange.HeldByMost(plea) }) {
 			return true
 		}

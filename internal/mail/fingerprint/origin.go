@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/mailbox"
 )
 
 // OriginVersion is as [Version], for those keys alone.
@@ -48,7 +49,7 @@ func isByList(h textproto.MIMEHeader) bool {
 // Network stands for that of a public address. Any other gives nil.
 func Network(address netip.Addr) []byte {
 	address = address.Unmap()
-	if !address.IsGlobalUnicast() || address.IsPrivate() {
+	if !mailbox.IsPublic(address) {
 		return nil
 	}
 	bits := networkBits6

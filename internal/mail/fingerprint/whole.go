@@ -27,11 +27,14 @@ const WholeVersion = "tallyfold whole 7.831a4465"
 // linkAttributes have a link as their whole value, whatever its form.
 var linkAttributes = []string{"href", "src", "action", "formaction", "background", "data", "poster", "srcset", "xlink:href"}
 
-// whole returns nothing of a message that has no copy key, as one that was not all read.
+// whole goes by the bytes of a message that was not all read, and returns nothing of any other that has no copy key.
 // One that may be personal is never refused, and its links may be secrets, so its outline stands for it.
 // It is bare if it has nothing that its outline leaves out.
 // It has a template if one of its links may name a reader.
 func (b *body) whole(s Sketch, personal bool) (sum, template []byte, bare bool) {
+	if b.unread {
+		return b.digestVerbatim(), nil, false
+	}
 	if s.copies == nil {
 		return nil, nil, false
 	}
@@ -65,6 +68,17 @@ func (b *body) whole(s Sketch, personal bool) (sum, template []byte, bare bool) 
 		bare = bare && !found.all[target] && s.outlines(target)
 	}
 	return digest.Sum(nil), template, bare
+}
+
+// digestVerbatim has the subject too, since a text that could not be read may be no more than a footer.
+func (b *body) digestVerbatim() []byte {
+	lines, size := digestLines(b.verbatim)
+	if size == 0 {
+		return nil
+	}
+	words := bytes.Fields(subjectTags.ReplaceAll([]byte(subject(b.header)), nil))
+	sum := sha256.Sum256(slices.Concat([]byte("verbatim\x00"), lines, bytes.Join(words, []byte(" "))))
+	return sum[:]
 }
 
 var frontPage = regexp.MustCompile(`^(?:https?://)?(?:www\.)?([a-z\d.-]+)/?$`)

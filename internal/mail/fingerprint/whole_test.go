@@ -119,3 +119,21 @@ func TestWhatIsShownDecidesWhetherMailIsSpared(t *testing.T) {
 		}
 	}
 }
+
+func TestMailThatWasNotAllReadIsKnownByItsBytes(t *testing.T) {
+	const unread = "Subject: Walks\r\n\r\n" + sentence + "\r\nRef: 0123456789abcdef0123456789abcdef01234567\r\n"
+	first := Read([]byte(unread))
+	if first.copies != nil || first.whole == nil {
+		t.Fatalf("it has the copy digests %x, and the whole %x", first.copies, first.whole)
+	}
+	for message, same := range map[string]bool{
+		"Received: by mx\n" + strings.ReplaceAll(unread, "\r", ""): true,
+		strings.Replace(unread, "Walks", "[SPAM] Walks", 1):        true,
+		strings.Replace(unread, "Walks", "Talks", 1):               false,
+		strings.Replace(unread, "0123", "0124", 1):                 false,
+	} {
+		if (string(Read([]byte(message)).whole) == string(first.whole)) != same {
+			t.Errorf("%q: want %v", message, same)
+		}
+	}
+}

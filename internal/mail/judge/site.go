@@ -3,10 +3,12 @@ package judge
 // This file scores mail by the site's own evidence, and adds to that. The same rules apply as to a network's.
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -78,10 +80,10 @@ func sightedHere(site Network, s suit) client.Finding {
 
 // countCopy takes each Message-ID for another recipient, if a filter names none.
 func (j *Judge) countCopy(m client.Message, keys []client.Key, now time.Time) {
-	if j.Site == nil {
+	if j.Site == nil || m.Outgoing {
 		return
 	}
-	recipients := m.Recipients
+	recipients := lo.CoalesceSliceOrEmpty(m.Readers, m.Recipients)
 	if len(recipients) == 0 {
 		recipients = []string{hex.EncodeToString([]byte(m.MessageID))}
 	}
@@ -112,6 +114,10 @@ func nameOf(m client.Message) []byte {
 	if own := SpamPlanFor(m, false, new(stock.Stock)).Own; len(own) > 0 {
 		return own[0]
 	}
+	return nameByHeader(m)
+}
+
+func nameByHeader(m client.Message) []byte {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", m.From, m.Subject, m.MessageID))
 	return sum[:fingerprint.Size]
 }
@@ -129,10 +135,13 @@ func (j *Judge) Withdraw(by client.Reporter, m *client.Message, key []byte, now 
 	if m == nil {
 		return j.Site.Reports.Withdraw(key, theirs, now)
 	}
-	name := nameOf(*m)
-	ended, err := j.Site.Reports.Withdraw(name, func(r client.LocalReport) bool { return r.Message == hex.EncodeToString(name) && theirs(r) }, now)
-	for _, key := range j.suitFor(*m, now).spam.marks() {
-		more, failed := j.Site.Reports.Withdraw(key, theirs, now)
+	marks, ended := j.suitFor(*m, now).spam.marks(), []client.LocalReport{}
+	var err error
+	for _, key := range append([][]byte{nameOf(*m), nameByHeader(*m)}, marks...) { // It may have had no whole when it was reported.
+		marksIt := slices.ContainsFunc(marks, func(mark []byte) bool { return bytes.Equal(mark, key) })
+		more, failed := j.Site.Reports.Withdraw(key, func(r client.LocalReport) bool {
+			return theirs(r) && (marksIt || r.Message == hex.EncodeToString(key))
+		}, now)
 		ended, err = append(ended, more...), cmp.Or(err, failed)
 	}
 	return ended, err

@@ -48,7 +48,7 @@ func ofForm(form []byte, saved Saved, signer string) (keys [][]byte, err error) 
 			return nil, errors.New("it has too few words of its own, and scores by the message that it returns; clear that, if it is wanted")
 		}
 		keys, changed = append(keys, clearing(m)...), changed && !couldName(m, scored)
-		if !m.Aligned && isIntact(m, saved) {
+		if !m.Aligned && len(m.Keys) > 0 && isIntact(m, saved) {
 			keys = append(keys, fingerprint.NarrowKey(m.Keys[0].Fingerprint))
 		}
 	}
@@ -96,7 +96,7 @@ func clearing(m client.Message) (keys [][]byte) {
 	if len(m.Keys) > 0 {
 		keys = slices.Concat(keys, spam.Report, spam.Own) // With its outline, it covers a request that was stored under that.
 	} else {
-		keys = slices.Concat(keys, spam.Hints, spam.Weak)
+		keys = slices.Concat(keys, spam.Hints, spam.Weak, spam.Own)
 	}
 	return keys
 }

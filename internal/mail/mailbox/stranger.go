@@ -5,6 +5,7 @@ package mailbox
 import (
 	"net/netip"
 	"regexp"
+	"slices"
 )
 
 var (
@@ -12,14 +13,26 @@ var (
 	sentFrom      = regexp.MustCompile(`(?s)^\s*from\s+(\S+)(.*?)\sby\s`)
 	clientAddress = regexp.MustCompile(`[\[(](?:IPv6:)?([0-9A-Fa-f:.]{7,45})[\])]`)
 	clientsWords  = regexp.MustCompile(`(?i)(helo|ident)[= ]\S+`)
-	collected     = regexp.MustCompile(`(?i)\swith\s+(POP3|IMAP)`)
+	// withinSite has the protocols by which a site fetches or stores mail that it has accepted.
+	withinSite = regexp.MustCompile(`(?i)\swith\s+(POP3|IMAP|(UTF8)?LMTP)`)
 )
+
+// unrouted are the ranges, besides the private ones, that sites use within themselves: RFC 6598, 2544, 6890, 1112 and 3879.
+var unrouted = []netip.Prefix{
+	netip.MustParsePrefix("100.64.0.0/10"), netip.MustParsePrefix("198.18.0.0/15"), netip.MustParsePrefix("192.0.0.0/24"),
+	netip.MustParsePrefix("240.0.0.0/4"), netip.MustParsePrefix("fec0::/10"),
+}
+
+// IsPublic says whether a stranger can have an address.
+func IsPublic(address netip.Addr) bool {
+	return address.IsGlobalUnicast() && !address.IsPrivate() && !slices.ContainsFunc(unrouted, func(p netip.Prefix) bool { return p.Contains(address) })
+}
 
 // Stranger returns the first public address from which a server had the message, but for those that are ours. There may be none.
 func (e Envelope) Stranger(ours func(netip.Addr) bool) netip.Addr {
 	for _, hop := range e.received {
 		from := sentFrom.FindStringSubmatch(hop)
-		if from == nil || collected.MatchString(hop[len(from[0]):]) {
+		if from == nil || withinSite.MatchString(hop[len(from[0]):]) {
 			continue
 		}
 		// Exim puts the address first if the client has no name.
@@ -31,7 +44,7 @@ func (e Envelope) Stranger(ours func(netip.Addr) bool) netip.Addr {
 			continue // By its confirmed name, it is another host of the site.
 		}
 		address, _ := netip.ParseAddr(found[1]) // One that is malformed is not public.
-		if address = address.Unmap(); address.IsGlobalUnicast() && !address.IsPrivate() && !ours(address) {
+		if address = address.Unmap(); IsPublic(address) && !ours(address) {
 			return address
 		}
 	}

@@ -16,6 +16,8 @@ func TestTheStrangerIsWhomOurServerFound(t *testing.T) {
 		"from mx ([10.0.0.1]) by store with LMTP\nReceived: from backup (backup [192.0.2.2]) by mx with ESMTP\n" +
 			"Received: from a (a [198.51.100.7]) by backup with ESMTP": "198.51.100.7",
 		"from mx (mx.site.example [198.51.100.9]) by store.site.example with ESMTP\nReceived: from a (a [198.51.100.7]) by mx with ESMTP": "198.51.100.7",
+		"from mx ([203.0.113.25])\n\tby store with LMTP\n\tid Q2FzZQ\nReceived: from a (a [198.51.100.7]) by mx with ESMTP":               "198.51.100.7",
+		"from mx (unknown [100.64.0.9]) by store with ESMTP\nReceived: from a (a [198.51.100.7]) by mx with ESMTP":                        "198.51.100.7",
 		"from pop [198.51.100.9] by localhost with POP3\nReceived: from a (a [198.51.100.7]) by pop with ESMTP":                           "198.51.100.7",
 	} {
 		e := Describe([]byte("Received: " + received + "\n" + forged + "\n"))

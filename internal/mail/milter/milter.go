@@ -82,7 +82,8 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 		protocol.WithActions(protocol.OptAddHeader|protocol.OptChangeHeader),
 		// Or Postfix sends those that the site has listed for its other milters. Older ones ignore a request for the connection's.
 		protocol.WithMacroRequest(protocol.StageConnect, serversMacros),
-		protocol.WithMacroRequest(protocol.StageMail, append([]protocol.MacroName{protocol.MacroAuthAuthen, protocol.MacroDaemonAddr}, serversMacros...)),
+		protocol.WithMacroRequest(protocol.StageMail, append([]protocol.MacroName{protocol.MacroAuthAuthen, protocol.MacroDaemonAddr, protocol.MacroMailMailer}, serversMacros...)),
+		protocol.WithMacroRequest(protocol.StageRcpt, []protocol.MacroName{protocol.MacroRcptMailer}),
 		protocol.WithMacroRequest(protocol.StageEOM, []protocol.MacroName{protocol.MacroQueueId}),
 		// A signature can depend on the space after a header's colon. Without replies to
 		// wait for, a message of many headers costs the mail server no more than any other.

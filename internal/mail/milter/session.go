@@ -95,11 +95,12 @@ func (s *session) MailFrom(sender, _ string, m protocol.Modifier) (*protocol.Res
 	s.outgoing = m.Get(protocol.MacroAuthAuthen) != ""
 	s.message.SetClient(s.client)
 	s.message.SetSender(sender)
+	s.message.SetSenderTransport(m.Get(protocol.MacroMailMailer))
 	return protocol.RespContinue, nil
 }
 
-func (s *session) RcptTo(address, _ string, _ protocol.Modifier) (*protocol.Response, error) {
-	s.message.AddRecipient(address)
+func (s *session) RcptTo(address, _ string, m protocol.Modifier) (*protocol.Response, error) {
+	s.message.AddRecipientBy(address, m.Get(protocol.MacroRcptMailer))
 	s.addressed = time.Now()
 	return protocol.RespContinue, nil
 }

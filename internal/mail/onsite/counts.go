@@ -45,6 +45,8 @@ type tables struct {
 	Seen recent[[]delivery]
 	// Bulk has when each key last had that many.
 	Bulk recent[int64]
+	// Needed is how many that was, if the file says.
+	Needed int
 }
 
 type delivery struct {
@@ -142,7 +144,10 @@ func (c *Counts) Load(path string) error {
 	if err == nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.tables = saved
+		if saved.Needed != 0 && saved.Needed < c.needed { // Those keys had fewer recipients than it now takes.
+			saved.Bulk = recent[int64]{}
+		}
+		c.tables, c.changed = saved, saved.Needed != c.needed
 	}
 	return err
 }
@@ -173,6 +178,7 @@ func (c *Counts) snapshot() (saved tables, changed bool) {
 		return saved, false
 	}
 	saved, c.changed = c.tables, false
+	saved.Needed = c.needed
 	saved.Seen.Newer, saved.Bulk.Newer = maps.Clone(c.Seen.Newer), maps.Clone(c.Bulk.Newer)
 	return saved, true
 }

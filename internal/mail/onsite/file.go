@@ -16,7 +16,7 @@ import (
 // ReportsFile is where a node's folder keeps them, and CountsFile where its data folder keeps the counts.
 const ReportsFile, CountsFile = "reports.v1", "counts.v1"
 
-const maxReportsBytes = 256 << 20
+const maxReportsBytes = 1 << 30
 
 // ErrUnsaved is among the errors of a failed disk.
 var ErrUnsaved = errors.New("saving the site's reports")

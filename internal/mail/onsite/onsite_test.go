@@ -192,3 +192,43 @@ func TestAClockAtZeroListsNothing(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestWhatWasBulkByALowerThresholdIsCountedOn(t *testing.T) {
+	dir, keys := t.TempDir(), []client.Key{{Fingerprint: []byte("key")}}
+	restart := func(e *Evidence, needed int) *Evidence {
+		must(t, e.Counts.Save(filepath.Join(dir, CountsFile)))
+		e, err := Open(filepath.Join(dir, ReportsFile), Rules{Recipients: needed})
+		must(t, errors.Join(err, e.Counts.Load(filepath.Join(dir, CountsFile))))
+		return e
+	}
+	e := open(t, filepath.Join(dir, ReportsFile))
+	e.Counts.Add(keys, []string{"a", "b", "c"}, start)
+	e = restart(e, 4)
+	if said := e.Describe([]byte("key"), start).Recipients; said != 0 || e.Verdict([]byte("key"), start).Status != client.NotPopular {
+		t.Errorf("three have had it, and it says %d", said)
+	}
+	e.Counts.Add(keys, []string{"d"}, start)
+	if said := restart(e, 4).Describe([]byte("key"), start).Recipients; said != 4 {
+		t.Errorf("four have had it, and it says %d", said)
+	}
+}
+
+func TestAPersonsReportIsKeptOrRefusedAndNeverDropped(t *testing.T) {
+	path, now := filepath.Join(t.TempDir(), ReportsFile), start.Add(time.Hour)
+	var lines []*Report
+	for i := range maxPersonal - 1 {
+		r := report("user:ada", fmt.Sprint("junk", i), start)
+		r.Keys = r.Keys[:1]
+		lines = append(lines, &r)
+	}
+	must(t, os.WriteFile(path, encode(lines), 0o600))
+	e := open(t, path)
+	must(t, errors.Join(e.Reports.Add(report("trap", "a", now)), e.Reports.Add(report("user:ada", "last", now))))
+	if err := e.Reports.Add(report("user:ada", "beyond", now)); !errors.Is(err, ErrFull) {
+		t.Errorf("one too many gives %v", err)
+	}
+	if kept := len(open(t, path).Reports.all); kept != maxPersonal+1 {
+		t.Errorf("%d are kept", kept)
+	}
+	must(t, e.Reports.Add(report("user:ada", "beyond", start.Add(ReportLife))))
+}

@@ -3,8 +3,8 @@ package onsite
 // This file keeps the site's own reports of spam, and weighs them.
 
 import (
-	"cmp"
 	"encoding/hex"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -18,8 +18,11 @@ import (
 const (
 	// ReportLife is how long a report counts.
 	ReportLife = 30 * 24 * time.Hour
-	// So many reports are kept, and at times a quarter more. Those of traps and filters go first, since a stranger can cause any number.
+	// Withdrawals, and the reports of traps and filters, give way beyond maxReports in all, since a stranger can cause any number.
+	// Half as many of them are always kept.
 	maxReports = 20_000
+	// A person's report never gives way. Once maxPersonal stand, a further one is refused.
+	maxPersonal = 100_000
 	// messagesForATrait must have been reported, before a trait counts that wanted mail may well have too.
 	messagesForATrait = 3
 	// maxDescribed reports of one key are shown.
@@ -50,6 +53,10 @@ func (r *Report) name() name { return name{r.Reporter, r.Message} }
 
 func (r *Report) stands(now time.Time) bool { return !r.Withdrawn && now.Sub(r.At) < ReportLife }
 
+func (r *Report) isPersonal() bool {
+	return !r.Withdrawn && r.By != client.ByTrap && r.By != client.ByFilter
+}
+
 // matters is true of a withdrawal for as long as the node may know a copy that its report has marked.
 func (r *Report) matters(now time.Time) bool {
 	return r.stands(now) || r.Withdrawn && now.Sub(r.At) < ReportLife+rememberedFor
@@ -62,7 +69,9 @@ type Reports struct {
 	// writing is held for the whole of a change, and mu only while that is put in force. Either allows reading.
 	writing sync.Mutex
 	file    reportFile
-	mu      sync.RWMutex
+	// rewritten is how many lines the file had when it was last rewritten.
+	rewritten int
+	mu        sync.RWMutex
 	index
 	// changed is the latest since, in nanoseconds. It begins at the time, so that an earlier process's is lower.
 	changed int64
@@ -129,10 +138,19 @@ func openReports(path string, users int) (*Reports, error) {
 func (s *Reports) Add(r Report) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if earlier := s.all[r.name()]; earlier != nil && earlier.Shared {
-		r.Shared = true
+	earlier := s.all[r.name()]
+	r.Shared = r.Shared || earlier != nil && earlier.Shared
+	if r.isPersonal() && earlier == nil && s.isFull(r.At) {
+		return ErrFull
 	}
 	return s.commit([]*Report{&r}, r.At)
+}
+
+// ErrFull is the error of a person's report for which there is no room.
+var ErrFull = fmt.Errorf("this site has %d reports by its users, which is all that a node keeps; send this one again once some have lapsed", maxPersonal)
+
+func (s *Reports) isFull(now time.Time) bool {
+	return len(s.all) >= maxPersonal && lo.CountBy(lo.Values(s.all), func(r *Report) bool { return r.isPersonal() && r.stands(now) }) >= maxPersonal
 }
 
 // Withdraw ends those reports with a key that fit, and returns them once that is on disk.
@@ -159,7 +177,7 @@ func (s *Reports) Withdrawn(key []byte) bool {
 }
 
 func (s *Reports) commit(lines []*Report, now time.Time) error {
-	if s.file.unsure || s.file.lines == 0 || s.file.lines >= maxReports*5/4 {
+	if s.file.unsure || s.file.lines == 0 || s.file.lines >= max(maxReports, s.rewritten)*5/4 {
 		if err := s.rewrite(now); err != nil {
 			return err
 		}
@@ -179,18 +197,17 @@ func (s *Reports) commit(lines []*Report, now time.Time) error {
 
 // rewrite leaves out what has been replaced, has lapsed, or finds no room.
 func (s *Reports) rewrite(now time.Time) error {
-	kept := lo.Filter(slices.Collect(maps.Values(s.all)), func(r *Report, _ int) bool { return r.matters(now) })
 	byAge := func(a, b *Report) int { return a.At.Compare(b.At) }
-	worth := func(r *Report) int {
-		return lo.Ternary(r.Withdrawn || r.By == client.ByTrap || r.By == client.ByFilter, 0, 1)
-	}
-	slices.SortFunc(kept, func(a, b *Report) int { return cmp.Or(worth(a)-worth(b), byAge(a, b)) })
-	kept = kept[max(0, len(kept)-maxReports):]
+	mattering := lo.Filter(slices.SortedFunc(maps.Values(s.all), byAge), func(r *Report, _ int) bool { return r.matters(now) })
+	kept, others := lo.FilterReject(mattering, func(r *Report, _ int) bool { return r.isPersonal() })
+	room := max(maxReports-len(kept), maxReports/2)
+	kept = append(kept, others[max(0, len(others)-room):]...)
 	slices.SortFunc(kept, byAge)
 	if err := s.file.replace(kept); err != nil {
 		return err
 	}
 	fresh := indexOf(kept)
+	s.rewritten = len(kept)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.index = fresh

@@ -171,12 +171,15 @@ func (s *Scanner) tryLate(ctx context.Context, m client.Message, at time.Time) (
 	if err := s.latePace.WaitN(ctx, sightings(m, node)); err != nil {
 		return false, err
 	}
+	sent := time.Now()
 	judgement, err := s.judge(ctx, m, node, at)
+	// The node takes a message that was an epoch on its way for one with a wrong date. That is no fault of the message's.
+	heldUp := node.EpochSeconds > 0 && time.Since(sent).Seconds() > node.EpochSeconds/2
 	switch again = putOff(judgement, err); {
 	case takenWithoutEpoch(err):
 		return false, nil
 	case judgement.Unreported != "":
-		return again, errors.New(judgement.Unreported)
+		return again || heldUp, errors.New(judgement.Unreported)
 	}
 	return again || unanswered(err) || unavailable(err), err
 }

@@ -218,3 +218,30 @@ func TestMailOutlastsAWrongToken(t *testing.T) {
 		}
 	})
 }
+
+// distantNode gets its first message after a cut of over an epoch, and refuses that as too old.
+type distantNode struct {
+	fakeNode
+	calls atomic.Int32
+}
+
+func (*distantNode) Status(context.Context) (client.Status, error) {
+	return client.Status{EpochSeconds: 10}, nil
+}
+
+func (n *distantNode) Judge(context.Context, client.Message) (j client.Judgement, err error) {
+	if n.calls.Add(1) == 1 {
+		time.Sleep(15 * time.Second)
+	}
+	return client.Judgement{Unreported: "the message is over an epoch older than its wait"}, nil
+}
+
+func TestKeptMailThatWasHeldUpOnItsWayIsSentAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := new(distantNode)
+		New(configFor(node)).keep(quiet, client.Message{}, time.Now())
+		if time.Sleep(time.Hour); node.calls.Load() != 2 { // A refusal that comes at once is for the clocks, and final.
+			t.Errorf("the node got it %d times", node.calls.Load())
+		}
+	})
+}

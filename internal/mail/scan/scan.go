@@ -153,6 +153,7 @@ func (s *Scanner) read(in *Incoming) (m client.Message, unsure bool) {
 	if address, _ := netip.ParseAddr(in.client); !s.Site.Names(address) {
 		m.Network = fingerprint.Network(address)
 	}
+	in.describeReaders(&m)
 	return m, unsure
 }
 

@@ -24,7 +24,7 @@ const maxAsked = 2000
 
 func clearingRoutes() []route {
 	return []route{{
-		method: http.MethodPost, path: "/v1/clearings", handle: (*server).clear,
+		method: http.MethodPost, path: "/v1/clearings", handle: (*server).clear, waits: pleas.SpreadWithin,
 		id: "clear", summary: "Ask, as this member, that a message be marked no more",
 		description: "Answers, for the first key, once the request is on the disks of most of the node's neighbours. Asking again renews it.",
 		request:     client.ClearRequest{}, answer: client.ClearingCertificate{},
@@ -51,7 +51,7 @@ func clearingRoutes() []route {
 		params: []param{{"path", "authority", "string", "Its key, in hex."}}, answer: document{contentType: binaryType},
 		refusals: map[int]string{http.StatusNotFound: "It has never asked.", http.StatusServiceUnavailable: "The node is stale."},
 	}, {
-		method: http.MethodPost, path: "/v1/pleas", handle: (*server).addPlea,
+		method: http.MethodPost, path: "/v1/pleas", handle: (*server).addPlea, waits: pleas.SpreadWithin,
 		id: "addPlea", summary: "Give the network an authority's signed plea",
 		description: "A member checks it, and answers once most of its neighbours have it on disk. Repeating the call does no harm.",
 		request:     document{contentType: binaryType}, answer: client.Standing{},

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
@@ -98,4 +99,29 @@ func TestBadRequestsToClear(t *testing.T) {
 	p.client = "192.0.2.1:1"
 	p.expect(t, `POST /v1/clearings {"fingerprints":["$A"]}`, 403, "loopback")
 	p.expect(t, "GET /v1/clearings/$A", 200, `"members":1,`)
+}
+
+// unheard waits in vain for its neighbours.
+type unheard struct{ *pleader }
+
+func (unheard) Spread(*clearing.Plea) bool {
+	time.Sleep(pleas.SpreadWithin)
+	return false
+}
+
+func TestARequestThatCannotSpreadIsSaidToBeOnThisDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, n, dir := newPleader(t), rulestest.New(4), t.TempDir()
+		if err := home.WriteKey(dir, n.Key(0)); err != nil {
+			t.Fatal(err)
+		}
+		p.local.Pleas = pleas.Open(dir, n.Version.Network, p.local.Clearings, unheard{p}, slog.New(slog.DiscardHandler))
+		api := New(n.Genesis, p, p.local)
+		p.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			r.RemoteAddr = p.client
+			api.ServeHTTP(w, r)
+		})
+		p.expect(t, clearA, 503, "on this node's disk")
+		time.Sleep(pleas.SpreadWithin)
+	})
 }

@@ -26,6 +26,9 @@ import (
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
+// SpreadWithin is how long a client waits for its plea to reach most of the neighbours.
+const SpreadWithin = 15 * time.Second
+
 // FileName is that of a member's or an authority's own plea, in its folder.
 const FileName = "plea" + extension
 
