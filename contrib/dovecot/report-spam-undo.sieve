@@ -1,16 +1,8 @@
 # For /etc/dovecot/tallyfold/.
-require ["vnd.dovecot.pipe", "copy", "imapsieve", "environment", "imap4flags", "regex", "variables", "special-use"];
+require ["vnd.dovecot.pipe", "copy", "imapsieve", "environment", "imap4flags", "regex"];
 
-if environment :matches "imap.mailbox" "*" {
-  set "folder" "${1}";
-}
-
-# To delete spam is not to want it.
-if not anyof (
-  string :regex "${folder}" "^(INBOX[./])?(Trash|(Recycle )?Bin|Deleted( Items| Messages)?|Junk( E-?mail| Mail)?|Spam)([./].*)?$",
-  specialuse_exists "${folder}" "\\Trash",
-  specialuse_exists "${folder}" "\\Junk"
-) {
+# To delete spam is not to want it. These are whole names, in either case, with the folders inside them.
+if not environment :regex "imap.mailbox" "^(INBOX[./])?(Trash|(Recycle )?Bin|Deleted( Items| Messages)?|Junk( E-?mail| Mail)?|Spam)([./].*)?$" {
   # No sweep is to put it back, though none may have seen it in Junk.
   addflag "TallyfoldWasJunk";
   # What is appended may come from anywhere, such as an import of a whole mailbox.

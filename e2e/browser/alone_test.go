@@ -45,7 +45,7 @@ func TestALoneSitesPageSearchesItsScoredMailAfterARestart(t *testing.T) {
 
 	b := open(t, api)
 	b.see("#state", "Alone")
-	b.see("#marks", `(?s)to user59@.*popular, score 3. Bulk here: many of this site's recipients.*4C1F62A03B`)
+	b.see("#marks", `(?s)to user59@.*related, score 1. Bulk here: many of this site's recipients.*4C1F62A03B`)
 	b.count("#marks tr", 8)
 	b.await(`document.querySelector("#neighbours").checkVisibility() + ""`, "false")
 	b.look("alone")

@@ -73,12 +73,6 @@ service imap-login {
     port = $PORT
   }
 }
-namespace inbox {
-  inbox = yes
-  mailbox Papierkorb {
-    special_use = \Trash
-  }
-}
 !include 95-tallyfold.conf
 `
 

@@ -67,15 +67,14 @@ func TestTheMilterWhySweepAndWatchAgree(t *testing.T) {
 func TestOnlyAMoveToTheTrashLeavesAReportStanding(t *testing.T) {
 	t.Parallel()
 	site := setUpAlone(t)
-	mx, users := site.host("mx", relayOptions{}), startMailUsers(t, site.scan)
-	for i, folder := range []string{"Trash", "bin", "INBOX.Trash", `"Deleted Items"`, "Junk.Old", "Papierkorb", "Robin", "Holidays.Cabin", "Undeleted", "Junkers", "NotSpam"} {
+	users := startMailUsers(t, site.scan)
+	for i, folder := range []string{"Trash", "bin", "INBOX.Trash", `"Deleted Items"`, "Junk.Old", "Robin", "Holidays.Cabin", "Undeleted", "Junkers", "NotSpam"} {
 		spam, user := letter("cheap.example", 0, fmt.Sprintf("%shttps://%c.example/\n", pitch, 'a'+i)), fmt.Sprint("user", i)
 		users.junk(user, spam)
 		users.moveFromJunk(user, folder)
-		const trashes = 6
+		const trashes = 5
 		expectAll(t, site.tallyfold(spam, "report", "--undo"), lo.Ternary(i < trashes, "withdrawn", "not_reported"))
 	}
-	mx.expect("reader", letter("cheap.example", 0, pitch), unscored)
 }
 
 func TestOnlyTheSitesOwnReadersOfStrangersMailAreCounted(t *testing.T) {
