@@ -39,7 +39,7 @@ A model that had not written the code tried it in Maildir, sdbox, mdbox and mbox
 **The first mend failed.** It took a message that came into the inbox over 10 s after its delivery for its reader's choice, which would also cover programs that drop keywords. That works in mdbox and sdbox. An mbox keeps no such time.
 In a Maildir `date.saved` is the file's change time, which moves when a program merely looks. The file's name was no better: Dovecot gives a moved file a new one only at times. The author's own test caught that.
 
-Programs that drop keywords move a message by appending it. So the recipe now marks whatever a reader appends to the inbox. Without the recipe nothing shows either kind of move, and that is U250. A file of what was swept would mend half of it; we have not built that.
+Programs that drop keywords move a message by appending it. So the recipe now marks whatever a reader appends to the inbox. Without the recipe nothing shows either kind of move, and that was U250, which [gaps in Junk's UIDs mend](bugs/sweep-moved-rescued-mail.md).
 
 `doveadm flags add -A ... mailbox Junk` would mark all of Junk in one run, but Dovecot 2.3.19 panics at the first user who has no such folder. So a sweep searches first.
 

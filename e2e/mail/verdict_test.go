@@ -95,3 +95,25 @@ func TestOnlyTheSitesOwnReadersOfStrangersMailAreCounted(t *testing.T) {
 		expectAll(t, site.tallyfold(message, "why", "-"), `If it came now: [^\n]*as `+tc.want)
 	}
 }
+
+func TestAUsersLastWordInAnOutageReachesTheNode(t *testing.T) {
+	t.Parallel()
+	site := setUpAlone(t)
+	users := startMailUsers(t, site.scan)
+	spam := func(name string) string { return letter("cheap.example", 0, pitch+"https://"+name+".example/\n") }
+	users.junk("ada", spam("rescued"))
+	site.program.stop()
+	users.moveFromJunk("ada", "INBOX")
+	users.junk("ada", spam("regretted"))
+	users.moveFromJunk("ada", "INBOX")
+	users.junk("ada", spam("junked"))
+	site.start()
+	eventually(t, func() error {
+		for name, want := range map[string]string{"rescued": client.NotPopular, "regretted": client.NotPopular, "junked": client.Related} {
+			if said := site.tallyfold(spam(name), "why", "-"); !regexp.MustCompile(`If it came now: [^\n]*as ` + want).MatchString(said) {
+				return fmt.Errorf("of the %s one it says:\n%s", name, said)
+			}
+		}
+		return nil
+	})
+}

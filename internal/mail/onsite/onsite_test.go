@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 var start = time.Date(2027, 1, 4, 9, 0, 0, 0, time.UTC)
@@ -231,4 +232,20 @@ func TestAPersonsReportIsKeptOrRefusedAndNeverDropped(t *testing.T) {
 		t.Errorf("%d are kept", kept)
 	}
 	must(t, e.Reports.Add(report("user:ada", "beyond", start.Add(ReportLife))))
+}
+
+func TestATrapsReportScoresForAMonthWhateverFollows(t *testing.T) {
+	if knownbug.Open(t, "K313", `it has given way`) {
+		return
+	}
+	path, lines := filepath.Join(t.TempDir(), ReportsFile), []*Report{new(report("trap", "a", start))}
+	for i := range maxReports * 5 / 4 {
+		lines = append(lines, new(report("trap", fmt.Sprint("junk", i), start.Add(time.Second))))
+	}
+	must(t, os.WriteFile(path, encode(lines), 0o600))
+	e, now := open(t, path), start.Add(time.Hour)
+	must(t, e.Reports.Add(report("trap", "last", now)))
+	if e.Verdict([]byte("a"), now).Status != client.Popular {
+		t.Error("it has given way")
+	}
 }
