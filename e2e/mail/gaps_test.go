@@ -51,7 +51,7 @@ func TestAGatewaysMailIsCountedThoughItsNodeIsAwayForEpochs(t *testing.T) {
 
 func TestAMessageThatIsClearedPartlyByFingerprintHasItsDigestCleared(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "F49", "its digest is not cleared") {
+	if knownbug.Open(t, "F49", "its digest is not cleared", shownLogs) {
 		return
 	}
 	n, key, file := start(t, "claim"), keysOf(t, parishNews, "")[0], putFile(t, t.TempDir(), "news.eml", parishNews)
@@ -85,10 +85,13 @@ func TestEximsCutthroughPassesNoForgedHeader(t *testing.T) {
 
 func TestEximsCutthroughGivesMailItsHeader(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "F57", "it has no header") {
+	if knownbug.Open(t, "F57", "it has no header", shownLogs) {
 		return
 	}
 	if headerAfterCutthrough(t, letter("watches.example", 0, pitch)) == "" {
 		t.Error("it has no header")
 	}
 }
+
+// shownLogs matches the first line of the logs that a failed test prints.
+const shownLogs = `^$| printed:$`

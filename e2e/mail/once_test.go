@@ -110,7 +110,7 @@ func TestRequeuedMailKeepsItsMark(t *testing.T) {
 
 func TestRequeuedMailKeepsItsHeader(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "F24", "it has lost its header") {
+	if knownbug.Open(t, "F24", "it has lost its header", shownLogs) {
 		return
 	}
 	if requeued(t, start(t, "claim"), letter("watches.example", 0, pitch)) == "" {

@@ -12,7 +12,7 @@ import (
 
 func TestAMemberThatGuessesAMessageDoesNotLearnWhoHadIt(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "U13", `learns that relay 3 had it`) {
+	if knownbug.Open(t, "U13", `learns that relay 3 had it`, shownLogs) {
 		return
 	}
 	const holder = 3

@@ -19,6 +19,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,10 +29,13 @@ import (
 // must pass while bugs are open. Turn it on to work on one. No journal entry weighs it; journal/README.md lists the bugs.
 const show = "TALLYFOLD_SHOW_BUGS"
 
-// Open runs t again in a child process, and fails t unless the child fails with output that matches
-// the regular expression reason. The caller must return if it reports true; in the child it reports false.
+// Open runs t again in a child process, and fails t unless the child fails with a message that matches the regular
+// expression reason. Go prints a failure just as it does a log, so each other message must match one of the asides.
+// A counter that is not 0, such as Saved:3, must be within the match. So a mark hides no second failure.
+//
+// The caller must return if it reports true; in the child it reports false.
 // Call it after t.Parallel and any skip, and before the test does anything else.
-func Open(t *testing.T, bug, reason string) bool {
+func Open(t *testing.T, bug, reason string, asides ...string) bool {
 	t.Helper()
 	if os.Getenv(show) != "" {
 		return false
@@ -40,7 +44,7 @@ func Open(t *testing.T, bug, reason string) bool {
 	if exit := new(exec.ExitError); err != nil && !errors.As(err, &exit) {
 		t.Fatalf("running the test of bug %s: %v", bug, err)
 	}
-	if err := judge(string(output), err != nil, regexp.MustCompile(reason)); err != nil {
+	if err := judge(string(output), err != nil, regexp.MustCompile(reason), asides...); err != nil {
 		t.Fatalf("the test of bug %s %v:\n%s", bug, err, output)
 	}
 	t.Logf("bug %s is still open:\n%s", bug, output)
@@ -68,16 +72,41 @@ func child(t *testing.T) *exec.Cmd {
 }
 
 // judge returns nil if a test that printed output has failed for the reason, and in no worse way.
-func judge(output string, failed bool, reason *regexp.Regexp) error {
+func judge(output string, failed bool, reason *regexp.Regexp, asides ...string) error {
 	switch {
 	case !failed:
 		return errors.New("no longer fails. If the bug is fixed, remove the mark and the known issue in docs/known-issues.md")
 	case strings.Contains(output, "WARNING: DATA RACE"):
 		return errors.New("has a data race")
-	case strings.Contains("\n"+output, "\npanic: "):
+	case crash.MatchString(output):
 		return errors.New("panics or hangs")
-	case !reason.MatchString(output):
+	}
+	var others []string
+	shown := false
+	for _, m := range message.FindAllStringSubmatch(output, -1) {
+		isAside := func(aside string) bool { return explains(regexp.MustCompile(aside), m[1]) }
+		if explains(reason, m[1]) {
+			shown = true
+		} else if !slices.ContainsFunc(asides, isAside) {
+			others = append(others, m[1])
+		}
+	}
+	if !shown {
 		return fmt.Errorf("fails, but not with %q", reason)
 	}
+	if len(others) > 0 {
+		return fmt.Errorf("also says %q, which its mark does not name", others[0])
+	}
 	return nil
+}
+
+var (
+	crash = regexp.MustCompile(`(?m)^(panic|fatal error): `)
+	// message finds the first line of each that a test has printed.
+	message = regexp.MustCompile(`(?m)^ +\w+\.go:\d+: (.*)$`)
+	counter = regexp.MustCompile(`\b[A-Z][a-z]\w*:[1-9]`)
+)
+
+func explains(pattern *regexp.Regexp, message string) bool {
+	return pattern.MatchString(message) && !counter.MatchString(pattern.ReplaceAllString(message, " "))
 }

@@ -17,6 +17,8 @@ func TestAMarkedTestPassesOnlyWhileItFailsForItsReason(t *testing.T) {
 		{"skipped", "no longer fails"},
 		{"other", "fails, but not with"},
 		{"panic", "panics or hangs"},
+		{"aside", ""},
+		{"second", "which its mark does not name"},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			cmd := child(t)
@@ -31,7 +33,7 @@ func TestAMarkedTestPassesOnlyWhileItFailsForItsReason(t *testing.T) {
 }
 
 func TestMarked(t *testing.T) {
-	if Open(t, "X1", `the sum is \d+`) {
+	if Open(t, "X1", `the sum is \d+`, `^\d+ cases$`) {
 		return
 	}
 	switch os.Getenv(outcome) {
@@ -40,6 +42,12 @@ func TestMarked(t *testing.T) {
 		t.Skip("the sum is 5")
 	case "other":
 		t.Error("the setup failed")
+	case "aside":
+		t.Log("3 cases")
+		t.Error("the sum is 5")
+	case "second":
+		t.Error("the sum is 5")
+		t.Error("the product is 7")
 	case "panic":
 		panic("the sum is 5")
 	default:

@@ -233,7 +233,7 @@ func TestSignersThatAllFailBackSignNoLowCount(t *testing.T) {
 
 // Nine members of sixteen lie, and keep from one honest member what they have signed for. It reaches no other mate.
 func TestAMemberThatReachesOnlyLyingMatesSignsNoLowCount(t *testing.T) {
-	if knownbug.Open(t, "U49", `Honest members signed \[0`) {
+	if knownbug.Open(t, "U49", `Honest members signed \[0`, liarsCounted) {
 		return
 	}
 	w := newTown(t, 64, 20*time.Second)

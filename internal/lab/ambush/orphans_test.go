@@ -52,7 +52,7 @@ func TestASavedReportOutlivesItsHolderIfItReachedTheTwin(t *testing.T) {
 
 // No honest peer but the holder ever has the report.
 func TestAReportThatOnlyLiarsHaveOutlivesItsHolder(t *testing.T) {
-	if knownbug.Open(t, "S1", `report was saved, and the holders of epoch 1 are`) {
+	if knownbug.Open(t, "S1", `report was saved, and the holders of epoch 1 are`, liarsCounted) {
 		return
 	}
 	w := newTown(t, 64, 20*time.Second)

@@ -42,7 +42,7 @@ func TestAHomeThatIsCutOffSavesNoneOfItsOwnMail(t *testing.T) {
 func TestAHomeThatSavesInACutAndIsWipedHidesNoLoss(t *testing.T) {
 	for name, cut := range map[string]time.Duration{"for long": 15 * time.Second, "for seconds": 0} {
 		t.Run(name, func(t *testing.T) {
-			if cut == 0 && knownbug.Open(t, "J220", lowTally) {
+			if cut == 0 && knownbug.Open(t, "J220", lowTally, questionsCounted) {
 				return
 			}
 			w := newTown(t, 42, 10*time.Second, withAnHour, inSevens)
@@ -73,7 +73,7 @@ func TestACommitteeThatIsWipedAfterALongAbsenceSignsAgain(t *testing.T) {
 }
 
 func TestTalliesReturnAfterTwoCommitteesAreWipedSlowly(t *testing.T) {
-	if knownbug.Open(t, "J221", `sign \[[1 ]*\], and not \[1 1 1.*by a majority: false`) {
+	if knownbug.Open(t, "J221", `sign \[[1 ]*\], and not \[1 1 1.*by a majority: false`, questionsCounted) {
 		return
 	}
 	k := newKeeping(t, 42)

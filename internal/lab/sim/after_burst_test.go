@@ -20,7 +20,7 @@ func TestNodesTakeMailTwoEpochsAfterABurst(t *testing.T) {
 		t.Skip("it takes a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "U230", `mail was refused for .* too long`) {
+	if knownbug.Open(t, "U230", `mail was refused for .* too long`, `^\{stale `, `^the last refusal was at`, casesCounted) {
 		return
 	}
 	const nodes, perSecond, from, to = 18, 3500, 4, 7

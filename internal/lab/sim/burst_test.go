@@ -78,7 +78,7 @@ func TestABurstBeyondTheHardwareIsListed(t *testing.T) {
 		t.Skip("it takes some seconds")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "P12", `items were never listed`) {
+	if knownbug.Open(t, "P12", `items were never listed`, lateOrStale, casesCounted) {
 		return
 	}
 	const nodes, perSecond, seconds = 8, 1500, 6

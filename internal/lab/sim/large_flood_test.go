@@ -14,7 +14,7 @@ func TestEveryItemIsListedInTimeUnderAVeryLargeFlood(t *testing.T) {
 		t.Skip("it takes minutes")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "M220", `violations: \{Listed:[1-9]\d* Count:\d+ NotListed:0 Saved:0 Once:0 Epoch:0 `) {
+	if knownbug.Open(t, "M220", `\{Listed:[1-9]\d* Count:\d+ NotListed:0 Saved:0 Once:0 Epoch:0 Stale:\d+\}`, casesCounted) {
 		return
 	}
 	hs := newHardship(t, "siege", workload.Options{Nodes: 48, Epochs: 2, Scheme: "claim", Window: time.Hour, Fakes: 5000})

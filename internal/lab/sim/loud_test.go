@@ -19,7 +19,7 @@ func TestJunkMailedToAFewRelaysBuriesNoneOfTheirCampaigns(t *testing.T) {
 		t.Skip("it takes a quarter of a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "N25", `it was not listed at 95% of peers`) {
+	if knownbug.Open(t, "N25", `it was not listed at 95% of peers`, `^\{listed `, casesCounted) {
 		return
 	}
 	const junkPerSecond = 200

@@ -35,14 +35,14 @@ func TestTheSeedWithTwoSurroundedPeers(t *testing.T) {
 		t.Skip("it takes long under the race detector")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "N51", surrounded) {
+	if knownbug.Open(t, "N51", surrounded, casesCounted) {
 		return
 	}
 	h, err := RunRecklessSeed(t.Context(), 21368)
 	needNoViolation(t, h, err)
 }
 
-const surrounded = ` 0 lacked it \[\] and \d were stale or silent`
+const surrounded = `(` + onlyLate + `|^\{listed ).* 0 lacked it \[\] and \d were stale or silent`
 
 // These are the first five seeds with two juries. Liars hold no jury in them.
 func TestSeedsWithTwoJuriesAndAThirdOfLiars(t *testing.T) {
@@ -70,7 +70,7 @@ func TestLiarsWhoSurroundAFewOfASparseNetworkHoldNothingBack(t *testing.T) {
 		t.Skip("it takes long under the race detector")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "N51", surrounded) {
+	if knownbug.Open(t, "N51", surrounded, casesCounted) {
 		return
 	}
 	const peers = 48
@@ -110,7 +110,7 @@ func TestLiarsWhoHoldASmallJuryListNothingFalse(t *testing.T) {
 		t.Skip("it takes long under the race detector")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "N33", `H \+ B = 0`) {
+	if knownbug.Open(t, "N33", `\{Listed:0 Count:0 NotListed:\d+ Saved:0 Once:0 Epoch:0 Stale:0\}.*H \+ B = 0`) {
 		return
 	}
 	const seed = 370

@@ -109,7 +109,7 @@ func TestTheSeedWithOneSoundWitnessTooFew(t *testing.T) {
 		t.Skip("the seed takes up to half a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "U19", `stale or silent`) {
+	if knownbug.Open(t, "U19", onlyLate+`.*stale or silent`) {
 		return
 	}
 	h, err := RunSeed(t.Context(), 8300796)
@@ -132,7 +132,7 @@ func TestTheSeedWithLateLiarsAndOneSoundWitnessTooFew(t *testing.T) {
 		t.Skip("the seed takes up to half a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "U19", `stale or silent`) {
+	if knownbug.Open(t, "U19", onlyLate+`.*stale or silent`) {
 		return
 	}
 	h, err := RunSeed(t.Context(), 88)

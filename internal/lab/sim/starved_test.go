@@ -25,7 +25,7 @@ func TestSlowerPeersCatchUpWhileAFloodIsListed(t *testing.T) {
 		t.Skip("it takes a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "P22", `was cut off until .* it had been stale or silent ever since`) {
+	if knownbug.Open(t, "P22", onlyLate+`.*was cut off until .* it had been stale or silent ever since`, casesCounted) {
 		return
 	}
 	starveInAFlood(t, 1.0/100)
@@ -53,7 +53,7 @@ func TestTheSeedWithAFloodOfDrawnClaimsOnSlowCores(t *testing.T) {
 		t.Skip("it takes minutes")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "P22", `NotListed:0 Saved:0 Once:0 Epoch:0 `) {
+	if knownbug.Open(t, "P22", onlyLate, casesCounted) {
 		return
 	}
 	h, err := RunSeed(t.Context(), 730645)

@@ -102,7 +102,7 @@ func TestOverfullMachinesRecoverFromACut(t *testing.T) {
 		t.Skip("it takes a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "L130", `NotListed:0 Saved:0 Once:0 Epoch:0 `) {
+	if knownbug.Open(t, "L130", onlyLate, casesCounted) {
 		return
 	}
 	cutFullMachines(t, 0.17)
