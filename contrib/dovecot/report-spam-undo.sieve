@@ -1,8 +1,8 @@
 # For /etc/dovecot/tallyfold/.
-require ["vnd.dovecot.pipe", "copy", "imapsieve", "environment", "imap4flags"];
+require ["vnd.dovecot.pipe", "copy", "imapsieve", "environment", "imap4flags", "regex"];
 
-# To delete spam is not to want it.
-if not environment :matches "imap.mailbox" ["*Trash", "*Deleted*", "*Bin", "*Junk*", "*Spam"] {
+# To delete spam is not to want it. These are whole names, in either case, with the folders inside them.
+if not environment :regex "imap.mailbox" "^(INBOX[./])?(Trash|(Recycle )?Bin|Deleted( Items| Messages)?|Junk( E-?mail| Mail)?|Spam)([./].*)?$" {
   # No sweep is to put it back, though none may have seen it in Junk.
   addflag "TallyfoldWasJunk";
   # What is appended may come from anywhere, such as an import of a whole mailbox.

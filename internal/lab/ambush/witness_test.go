@@ -80,7 +80,7 @@ func TestTwoCommitteesThatSaveInACutAndAreWipedHideNoLoss(t *testing.T) {
 }
 
 func TestTalliesReturnAfterTwoCommitteesAreWipedSlowly(t *testing.T) {
-	if knownbug.Open(t, "J221", `sign \[[1 ]*\], and not \[1 1 1.*by a majority: false`) {
+	if knownbug.Open(t, "J221", `sign \[[1 ]*\], and not \[1 1 1.*by a majority: false`, questionsCounted) {
 		return
 	}
 	k := newKeeping(t, 42)
