@@ -93,7 +93,7 @@ func TestWhatALinkCarriesForLiarsCrowdsOutNobodyElse(t *testing.T) {
 		return a.check(1).Along(0, origin, victim).Through(carrier).AppendTo(nil)
 	}
 	a.frame(carrier, victim, append(bytes.Repeat(probeFrom(liar), 2*params.TickShort), probeFrom(holder)...))
-	answers := a.Watch(scene.Gaps|scene.Answers, scene.For(holder))
+	answers := a.Watch(scene.Answers, scene.For(holder))
 	if !a.within(5*time.Second, func() bool { return answers.Count > 0 }) {
 		t.Error("the holder's probe was not answered")
 	}

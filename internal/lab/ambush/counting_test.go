@@ -47,7 +47,7 @@ func (w *world) oversignedReceipt(r evidence.Report, signatures int) wire.Messag
 	return w.message(wire.Receipt, receipt.Pack())
 }
 
-// bury has liars lose all that names an item, and every check. Where they are a majority of
+// bury has liars lose all that names an item. Where they are a majority of
 // its home they give each holder a receipt, as the attack `bury` does. In all else they are honest.
 func (w *world) bury(item evidence.Item, liars []roster.ID) {
 	w.Helper()
@@ -55,7 +55,6 @@ func (w *world) bury(item evidence.Item, liars []roster.ID) {
 	home := w.Assign(item).Home
 	crew := slices.Sorted(slices.Values(w.Layout.Members(home)))
 	crew = slices.DeleteFunc(crew, func(id roster.ID) bool { return !slices.Contains(liars, id) })
-	w.Drop(scene.Checks|scene.Gaps, scene.To(liars...)).MayBeIdle()
 	buried := w.keepFrom(item, liars...)
 	if len(crew) < w.Layout.Majority(home) {
 		return
@@ -79,9 +78,6 @@ func (w *world) bury(item evidence.Item, liars []roster.ID) {
 func reply(to wire.Message, kind wire.Kind, body []byte) wire.Message {
 	return wire.Message{Kind: kind, Period: to.Period, Body: body}.Along(to.Path, to.To, to.Origin)
 }
-
-// reassure has lying members let every holder who checks believe that they have all of its reports.
-func (w *world) reassure(liars []roster.ID) { w.hush(scene.Arriving, scene.To(liars...)) }
 
 // keepFrom has no report of an item reach some peers.
 func (w *world) keepFrom(item evidence.Item, ids ...roster.ID) *scene.Rule {

@@ -88,7 +88,7 @@ func TestAllMailUnderLiarsReceiptsReachesTheHonestMembers(t *testing.T) {
 			w := newTown(t, 34, time.Minute)
 			home, relay := w.Layout.Members(0), w.Layout.At(1, 0)
 			liars, honest := home[:w.Layout.Majority(0)], home[w.Layout.Majority(0):]
-			lost := w.Drop(scene.Reports|scene.Shares|scene.Batches|scene.Checks, scene.From(relay))
+			lost := w.Drop(scene.Reports|scene.Shares|scene.Batches, scene.From(relay))
 			var mail []evidence.Item
 			for range 10 {
 				var reports []evidence.Report
@@ -104,7 +104,7 @@ func TestAllMailUnderLiarsReceiptsReachesTheHonestMembers(t *testing.T) {
 				}
 			}
 			w.await("the receipts to be taken", 10*time.Second, func() bool { return w.status(relay).Counters["reports_saved"] == uint64(len(mail)) })
-			w.Drop(scene.Reports|scene.Shares|scene.Batches|scene.Checks, scene.To(liars...))
+			w.Drop(scene.Reports|scene.Shares|scene.Batches, scene.To(liars...))
 			lost.Lift()
 			w.awaitTallied(honest[0], len(mail), 2*w.Genesis.Epoch)
 			w.wantHolder(honest[1], mail[len(mail)/2], epoch, relay)

@@ -387,7 +387,7 @@ func TestAGeneralRestartSendsNoReportAgain(t *testing.T) {
 		k.deliver(item, 1)
 	}
 	k.runEpochs(8)
-	sent := k.Watch(scene.Reports | scene.Shares | scene.Batches | scene.Pages | scene.Cursors | scene.Wants | scene.Levels)
+	sent := k.Watch(scene.Reports | scene.Shares | scene.Batches | scene.Cursors | scene.Wants | scene.Levels)
 	k.restart(k.Roster.IDs()...)
 	if k.run(5 * time.Second); sent.Bytes > 5*reports {
 		t.Errorf("a restart of all took %d bytes", sent.Bytes)

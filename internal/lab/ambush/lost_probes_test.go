@@ -27,7 +27,7 @@ func TestProbesAreMadeAgainAfterAnOutage(t *testing.T) {
 			n.LiftAll()
 			asked := n.Watch(scene.Retries, scene.To(liar)).MayBeIdle()
 			outage := true
-			n.Drop(scene.Reports|scene.Checks, scene.While(&outage))
+			n.Drop(scene.Reports, scene.While(&outage))
 			n.Drop(scene.Updates, scene.To(holder), scene.While(&outage))
 			n.Drop(scene.Reports, scene.To(append(slices.Clone(liars), liar)...)).MayBeIdle()
 			n.run(step)
@@ -55,7 +55,7 @@ func TestProbesThatWereLostUnnoticedAreMadeAgain(t *testing.T) {
 			n, liar, holder := swallowed(t)
 			r := n.deliverOne(n.item(evidence.Stamp, 0), holder)
 			outage, stalled := true, false
-			n.Drop(scene.Reports|scene.Checks, scene.While(&outage))
+			n.Drop(scene.Reports, scene.While(&outage))
 			n.Drop(scene.Updates, scene.To(holder), scene.While(&outage), scene.While(&stalled)).MayBeIdle()
 			n.run(step)
 			n.receipt(liar, n.Layout.Majority(0), r)
@@ -81,7 +81,7 @@ func loseACrowdedHoldersProbes(t *testing.T, stall time.Duration) {
 	n, liar, holder := swallowed(t)
 	r, flooder := n.deliverOne(n.item(evidence.Stamp, 0), holder), n.mates(holder)[0]
 	outage, stalled := true, stall == 0
-	n.Drop(scene.Reports|scene.Checks, scene.While(&outage))
+	n.Drop(scene.Reports, scene.While(&outage))
 	n.Drop(scene.Updates, scene.To(holder), scene.While(&outage), scene.While(&stalled))
 	crowd := func() {
 		for range 2 {

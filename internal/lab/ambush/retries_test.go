@@ -31,15 +31,14 @@ func TestFlappingLinksStopNoRetries(t *testing.T) {
 			}
 			w.run(time.Minute)
 			began := w.elapsed
-			checks := w.Watch(scene.Checks, scene.From(relay)).MayBeIdle()
 			retries := w.Watch(scene.Retries, scene.From(relay)).MayBeIdle()
 			lost := w.Drop(scene.Reports, scene.From(relay), scene.Naming(item))
 			w.deliver(item, holders[:4]...)
 			w.run(time.Second)
 			lost.Lift()
 			w.wantListed(item, holders[4], 4)
-			t.Logf("in %v the relay sent %d retries, and %.0f kB of probes a second; stale: %v",
-				w.elapsed-began, retries.Count, float64(checks.Bytes)/1000/(w.elapsed-began).Seconds(), w.stale(relay))
+			t.Logf("in %v the relay sent %d retries; stale: %v",
+				w.elapsed-began, retries.Count, w.stale(relay))
 		})
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -24,9 +23,8 @@ func (w *world) usurpers(item evidence.Item, committees int) (liars, keepers, ot
 	return liars, keepers, w.others(w.Roster.Len()-len(liars)-len(keepers), liars, keepers)
 }
 
-// usurp has liars bury an item, give receipts for it, and answer every round that passes them, while its honest keepers die.
+// usurp has liars bury an item and give receipts for it, while its honest keepers die.
 func (w *world) usurp(item evidence.Item, liars, keepers []roster.ID) {
-	w.hush(scene.To(liars...))
 	w.bury(item, liars)
 	w.kill(keepers...)
 }

@@ -26,8 +26,6 @@ const (
 	Seals                          // ask them to sign for those
 	Signatures                     // say that a member has stored them
 	Receipts                       // tell a holder that its report is saved
-	Checks                         // ask keepers whether they have a holder's reports
-	Gaps                           // answer those
 
 	FirstProofs   // show jurors that an item is popular
 	Recounts      // show them a higher count
@@ -48,7 +46,6 @@ const (
 	Answers    // give one
 	Heartbeats // keep a link alive
 	Rosters    // spread a roster version
-	Pages      // ask for the counting window's reports, or give them
 
 	Cursors // tell a neighbour how far its stream has come, or its follower
 	Wants   // ask for reports that a stream has named

@@ -1,0 +1,28 @@
+# Tests that were not true
+
+[A review](at-255bbc7b/review.md#the-fault-tests), by a model that had not written the code, found marks that could hide failures, and tests that no longer played their faults.
+
+## Marks
+
+`knownbug.Open` wanted one match anywhere in a test's output. A second failure passed, and so did a crash of the runtime.
+
+Go prints a failure just as it does a log. So now every message must match the reason, or one of the patterns that the mark names as asides. A counter that is not 0 must be within the match, so no mark on lateness covers a false listing or a lost report.
+We thought of reading the source line to tell a log from a failure, but a helper function's lines are given as its caller's.
+
+No marked test had been hiding anything.
+
+## Seven scenes
+
+Each had a rule that met no message since the switch to streams, and had been excused with `MayBeIdle`. All pass as they are now staged.
+
+| test | why its rule was idle | now |
+|---|---|---|
+| `TestASavedReportOutlivesItsOnlyHonestSignersDisk` | the other members were only paused, and got the report afterwards | all that is sent to them is lost, and the test sees that they lack it |
+| `TestAReportOutlivesItsHolderThoughTheTwinNeverHeardItAsk` | it dropped the Ask whose receipt it meant to hold | it waits until that receipt is held |
+| `TestReportsAreHandedOverOnceTheirHolderNoLongerSeesToThem` | the holder was killed before it spoke under the new version | it is killed after |
+| `TestANewcomersReportsMeetThoseSavedBefore` | no question is asked under an old version | only the new home is asked |
+| `TestDrawnClaimsAreHandedOverAgain` | nothing is copied back to an old version | the first seconds of the hand-over are lost |
+| `TestAReportThatIsHandedOverAsksForNoSecondReceipt` | nothing is filed ahead | the report must be seen to move |
+| `TestALogIsReadOnceItsRosterVersionHasCome` | its rule is a guard, and its fault is the restart | a receipt that is asked for again fails it |
+
+`hush` and `reassure` did nothing, and no message had the purposes `Checks`, `Gaps` or `Pages`. They are gone.
