@@ -14,7 +14,7 @@ func (p *Plane) takeRow(l *link, lane Lane, t *table, r *Row) bool {
 	p.work -= params.NameWork
 	if known := t.find(r.Name); known != nil {
 		if r.HasBody() && p.allowed(t, r.Report.Holder, known.places, r.Marks) < 0 { // It has used the line, though another link was first.
-			p.charge(l, lane, r.Report.Holder, p.price(l, lane, r.Report.Holder, 0))
+			p.charge(l, lane, r.Report, p.price(l, lane, r.Report.Holder, 0))
 		}
 		return p.takeKnown(l, lane, t, known, r.Marks)
 	}
@@ -98,9 +98,9 @@ func (p *Plane) takeNew(l *link, lane Lane, t *table, r Row) bool {
 	switch {
 	case fills && left > 0:
 	case fills, left > 0 && marks.has(Late):
-		p.charge(l, lane, r.Report.Holder, dutyPrice)
+		p.charge(l, lane, r.Report, dutyPrice)
 	case left <= 0:
-		p.charge(l, lane, r.Report.Holder, p.price(l, lane, r.Report.Holder, marks))
+		p.charge(l, lane, r.Report, p.price(l, lane, r.Report.Holder, marks))
 	case slowed:
 		p.pay(l, lane, p.price(l, lane, r.Report.Holder, marks))
 	}
@@ -113,7 +113,7 @@ func (p *Plane) twinShares(r evidence.Report, at places) bool {
 	if place, seated := p.seat.Rules.Layout.Place(r.Holder); !seated || at.of(place.Committee) == ToHome {
 		return true
 	}
-	p.found = p.Shelves.Find(r.Item, p.found[:0])
+	p.found = p.Shelves.Latest(r.Item, 1, p.found[:0])
 	return len(p.found) > 0
 }
 

@@ -16,6 +16,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 type floods struct {
@@ -23,7 +24,7 @@ type floods struct {
 	// owing says that some link is in debt, and until is a little after one last was.
 	owing bool
 	until time.Duration
-	// drawn has when each holder last drew on the budget.
+	// drawn has when each holder was last found to draw on the budget.
 	drawn map[roster.ID]time.Duration
 	// loud has the holders who have no allowance while this flood lasts, each with the last epoch that gave cause.
 	loud map[roster.ID]uint64
@@ -182,10 +183,15 @@ func (p *Plane) setFloodBudget() {
 	p.setRation(seals)
 }
 
-// charge is pay for a row that its holder has made dear.
-func (p *Plane) charge(l *link, lane Lane, holder roster.ID, price float64) {
-	p.floods.drawn[holder] = p.now.Mono
+// charge is pay for a row that its holder has made dear. Only a verified one shows that this holder draws, or a few forgeries could lift the limits.
+func (p *Plane) charge(l *link, lane Lane, r evidence.Report, price float64) {
 	p.pay(l, lane, price)
+	if last, drew := p.floods.drawn[r.Holder]; drew && p.now.Mono < last+floodMemory/2 {
+		return
+	}
+	if p.verify(r)[0] {
+		p.floods.drawn[r.Holder] = p.now.Mono
+	}
 }
 
 // pay has the budget pay for a row, or else the lane that brought it owe that.

@@ -49,7 +49,7 @@ func (p *Plane) noteUnsaved(t *table, reports []evidence.Report) {
 		return
 	}
 	for _, r := range reports {
-		if p.found = p.Shelves.Find(r.Item, p.found[:0]); len(p.found) >= p.seat.Sizes().Need {
+		if p.found = p.Shelves.Latest(r.Item, p.seat.Sizes().Need, p.found[:0]); len(p.found) >= p.seat.Sizes().Need {
 			p.out.Grown = append(p.out.Grown, role.Growth{Item: r.Item, Epoch: t.epoch, Holder: r.Holder, Unsaved: true})
 		}
 	}

@@ -114,7 +114,7 @@ func (p *Plane) readEntry(t *table, r row, e *shelf.Entry) {
 		r.marks &= Own | earlier
 	}
 	r.marks &^= indexed
-	if e.Kept {
+	if e.Kept || Marks(e.Marks).has(indexed) {
 		r.marks |= indexed
 	}
 	before := t.find(r.name)

@@ -75,9 +75,10 @@ func (p *Plane) rationSlow(slow []asked) (taken []asked) {
 	return taken
 }
 
-// hasQuietHolders says whether most of an item's other holders are not loud.
+// hasQuietHolders says whether most of the others who have lately reported an item are not loud.
 func (p *Plane) hasQuietHolders(a asked) bool {
-	p.found = slices.DeleteFunc(p.Shelves.Find(a.Item, p.found[:0]), func(at shelf.Place) bool { return at.Holder == a.Holder })
+	const rows = 64
+	p.found = slices.DeleteFunc(p.Shelves.Latest(a.Item, rows, p.found[:0]), func(at shelf.Place) bool { return at.Holder == a.Holder })
 	loud := lo.CountBy(p.found, func(at shelf.Place) bool { return p.isLoud(at.Holder) })
 	return 2*loud < len(p.found)
 }

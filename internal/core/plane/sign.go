@@ -94,9 +94,11 @@ func (p *Plane) mayPromote(l *link, t *table, r *row) bool {
 	if !l.ration.Take(p.now.Mono) {
 		return false
 	}
-	l.owed[KeptLane] = max(0, l.owed[KeptLane]-1) // The ration pays for it, and not the flood budget.
-	report, intact := p.report(t, r)
-	return intact && p.spendShare(report.Holder)
+	if report, intact := p.report(t, r); !intact || !p.spendShare(report.Holder) {
+		return false
+	}
+	l.owed[KeptLane] = max(0, l.owed[KeptLane]-1) // Those pay for it, and not the flood budget.
+	return true
 }
 
 func (p *Plane) findRoot(t *table, s *awaitedSeal) bool {

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"maps"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -158,6 +159,29 @@ func (x *index) find(k key, into []Place) []Place {
 	for _, r := range x.buckets[x.bucket(k)] {
 		if r.tag == k.tag() && !x.gone(r) {
 			into = append(into, x.place(r))
+		}
+	}
+	return into
+}
+
+// Latest is Find for up to so many of the entries that were indexed last, in no order. It takes no longer for an item that has many.
+func (s *Store) Latest(item evidence.Item, most int, into []Place) []Place {
+	return s.index.latest(s.key(item), most, into, func(Place) bool { return true })
+}
+
+// Held is Find for one holder's entries on one shelf, in no order.
+func (s *Store) Held(item evidence.Item, holder roster.ID, epoch uint64, into []Place) []Place {
+	return s.index.latest(s.key(item), math.MaxInt, into, func(at Place) bool { return at.Holder == holder && at.Epoch == epoch })
+}
+
+func (x *index) latest(k key, most int, into []Place, wanted func(Place) bool) []Place {
+	for _, r := range slices.Backward(x.buckets[x.bucket(k)]) {
+		if r.tag != k.tag() || x.gone(r) || !wanted(x.place(r)) {
+			continue
+		}
+		into = append(into, x.place(r))
+		if most--; most <= 0 {
+			break
 		}
 	}
 	return into
