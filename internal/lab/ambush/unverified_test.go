@@ -148,7 +148,9 @@ func TestAPileOfOneItemsClaimsTakesAFewRowsOfTheIndex(t *testing.T) {
 	w := newTown(t, 7, time.Minute, withAnHour)
 	w.runInto(1, 20*time.Second)
 	item := w.item(evidence.Claim)
-	pile := lo.Times(1000, func(i int) evidence.Report { return w.ReportAt(item, liar, w.wall().Add(-time.Duration(i)*time.Millisecond)) })
+	pile := lo.Times(1000, func(i int) evidence.Report {
+		return w.ReportAt(item, liar, w.wall().Add(-time.Duration(i)*time.Millisecond))
+	})
 	w.give(liar, pile)
 	for _, when := range []string{"at first", "after a restart"} {
 		signed := w.Watch(scene.From(0), scene.To(liar), scene.If(func(_, _ roster.ID, m wire.Message) bool { return m.Kind == wire.Signature }))
