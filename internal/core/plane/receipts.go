@@ -124,6 +124,7 @@ func (p *Plane) logReceipt(t *table, receipt rules.Receipt, names []Name) {
 		}
 		delete(p.asking, name)
 		p.leave(t, t.indexOf(name))
+		p.planResend(t, t.find(name), &receipt)
 	}
 }
 

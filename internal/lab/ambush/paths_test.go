@@ -50,7 +50,7 @@ func TestForgeriesCloseNoHonestPath(t *testing.T) {
 			for _, victim := range victims {
 				n.reportTo(member, victim)
 			}
-			n.awaitTallied(member, len(victims), time.Second+sealWait)
+			n.awaitTallied(member, len(victims), time.Second)
 		})
 	}
 }

@@ -91,11 +91,45 @@ func (s *slice) report(r evidence.Report) {
 		committee := b.choices[max(0, tries-1)%len(b.choices)]
 		for i := range paths {
 			path := (first + i) % layout.Paths()
-			s.standIns.carry(m.Along(path, r.Holder, layout.At(committee, path)), r.Holder)
+			ask := m.Along(path, r.Holder, layout.At(committee, path))
+			if tries > 1 && i == 0 {
+				ask = s.standIns.detour(m, r.Holder, committee)
+			}
+			s.standIns.carry(ask, r.Holder)
 		}
 		s.after(s.retry(1), func() { try(tries+1, s.random.IntN(layout.Paths()), laterPaths) })
 	}
 	try(0, layout.PlaceOf(r.Holder).Seat, 1)
+}
+
+// vias returns a holder's neighbours that are neither its mates nor in some committee.
+func (r *standIns) vias(holder roster.ID, to int) []roster.ID {
+	return slices.DeleteFunc(r.rules.Layout.Neighbours(holder), func(id roster.ID) bool {
+		return r.committeeOf(id) == to || r.committeeOf(id) == r.committeeOf(holder)
+	})
+}
+
+// detour sends an Ask through a random via, on that one's path.
+func (r *standIns) detour(m wire.Message, holder roster.ID, to int) wire.Message {
+	via := r.pick(r.vias(holder, to))
+	path := r.rules.Layout.PlaceOf(via).Seat
+	return m.Along(path, holder, r.rules.Layout.At(to, path)).Through(via)
+}
+
+func (r *standIns) pick(ids []roster.ID) roster.ID { return ids[r.random.IntN(len(ids))] }
+
+// resend does as a holder does with a saved report.
+func (r *standIns) resend(b *bound, receipt rules.Receipt) {
+	m := wire.Message{Kind: wire.Ask, Period: r.rules.Period(receipt.Epoch), Lazy: true}
+	m.Body = plane.AskBody{Saved: true, Reports: []evidence.Report{b.Report}}.Pack()
+	for _, committee := range b.choices[:rules.Keepers] {
+		members := slices.DeleteFunc(r.rules.Layout.Members(committee), func(id roster.ID) bool {
+			return slices.ContainsFunc(receipt.Signatures, func(s rules.Signature) bool { return s.Member == id })
+		})
+		for _, i := range r.random.Perm(len(members))[:min(len(members), plane.Resends)] {
+			r.carry(m.Along(r.rules.Layout.PlaceOf(members[i]).Seat, b.Holder, members[i]).Through(r.pick(r.vias(b.Holder, committee))), b.Holder)
+		}
+	}
 }
 
 // sendJunk has a liar give reports to one mate. Their keepers share them all the same.
@@ -137,7 +171,11 @@ func (r *standIns) arriveToCount(m wire.Message) {
 	case wire.Ask:
 		ask, _ := plane.ReadAsk(m.Body)
 		for _, report := range ask.Reports {
-			r.seal(m, report)
+			if ask.Saved {
+				r.keep(r.bind(report), r.committeeOf(m.To), 0)
+			} else {
+				r.seal(m, report)
+			}
 		}
 	case wire.Question:
 		if q, err := plane.ReadQuestion(m.Body); err == nil && !r.nodes[m.To].liar {
@@ -173,6 +211,7 @@ func (r *standIns) takeReceipt(receipt rules.Receipt) {
 				return
 			}
 			c.saved = append(c.saved, sent.Holder)
+			r.after(r.Epoch/2, func() { r.resend(sent, receipt) })
 		}
 		delete(r.awaiting, digest)
 	}

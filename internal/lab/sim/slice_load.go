@@ -146,8 +146,14 @@ func (s *slice) auditedCampaign(home int, first bool) {
 
 // campaign delivers an item that the liars bury, and whose home and jury run.
 func (s *slice) campaign(home int, holders []roster.ID, length time.Duration) {
-	item := s.itemWhere(buried, func(a rules.Assignment) bool { return a.Home == home && a.Jury == 0 && s.canGather(holders, a) })
+	item := s.itemWhere(buried, func(a rules.Assignment) bool { return a.Home == home && a.Jury == 0 })
 	s.bury(item)
+	if slices.ContainsFunc(holders, func(id roster.ID) bool {
+		from := s.committeeOf(id)
+		return !s.hasHonestPath(from, home) && !s.hasHonestPath(from, s.rules.Assign(item).Committee(1))
+	}) {
+		s.pathless++
+	}
 	c := s.follow(item, len(holders))
 	for _, holder := range holders {
 		if !s.nodes[holder].liar {
@@ -165,20 +171,6 @@ func (s *slice) campaign(home int, holders []roster.ID, length time.Duration) {
 			}
 		})
 	}
-}
-
-// canGather says whether the home or the twin can come by all the reports of a buried item. Promise 1 assumes that. With the
-// default sizes it is false for under one item in 100,000, but with committees of 9 and three hops for one in twelve.
-func (s *slice) canGather(holders []roster.ID, a rules.Assignment) bool {
-	home, twin := a.Home, a.Committee(1)
-	allReach := func(to int) bool {
-		return !slices.ContainsFunc(holders, func(id roster.ID) bool { return !s.hasHonestPath(s.committeeOf(id), to) })
-	}
-	if s.hasHonestPath(twin, home) || allReach(home) || allReach(twin) {
-		return true
-	}
-	s.pathless++
-	return false
 }
 
 func (s *slice) hasHonestPath(from, to int) bool {
