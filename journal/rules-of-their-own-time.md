@@ -10,7 +10,7 @@ A peer keeps eight rosters, and reports for a week or more. Rosters change daily
 
 1. A roster's outgrown windows also name higher thresholds, and apply to every earlier epoch. A version demands draws only for its own epochs.
 2. Whether a holder is too new is asked about the entry's epoch, and not the proof's. That also closed [a hole](bugs/liars-who-returned-reached-the-bar.md).
-3. A lost or imported disk also signs anew the claims that its old key signed.
+3. A lost or imported disk also signs anew the claims that its old key signed. Other committees give those back in the hand-over.
 
 That deleted `rosterOf`, and five functions that nothing used. A model that had not written the code built it as a trial on 255bbc7b, where eight scripts that had shown their bugs passed.
 
@@ -23,7 +23,7 @@ That deleted `rosterOf`, and five functions that nothing used. A model that had 
 
 ## What lost: claims belong to the seat
 
-[This patch](trials/claims-belong-to-the-seat.patch), on ec5ef864, lets a claim prove under any key that its seat has had. It is 30 lines shorter than the third rule, and needs nothing from the holder, so it should hold in any number of committees and through any wipe. We did not get as far as showing that.
+[This patch](trials/claims-belong-to-the-seat.patch), on ec5ef864, lets a claim prove under any key that its seat has had. It is far shorter than the third rule, and needs nothing from the holder, so it should hold in any number of committees and through any wipe. We did not get as far as showing that.
 
 But a replaced key could then add its seat's claim to any message for two windows, whether or not a disk was lost. Liars who take over members in turn would keep every seat that had only changed its key. `TestWhatIsTrueAndWhatProves` and `TestTheOldClaimsOfAKeyThatIsBackListAgain` forbid that, and failed. We kept the tests.
 

@@ -1,12 +1,15 @@
-# A new key misses the claims of a lost disk (U261)
+# A new key missed the claims of a lost disk (U261, O301)
 
-**Open.** **Found by** a model that had not written the code, with the window check's `rosters departures` and seed 442.
+**Fixed, up to 4,096 members.** **Found by** a model that had not written the code, with the window check's `rosters departures` and seed 442. Another found the same after an import (O301).
 
 **How it showed.** A member was wiped in epoch 14, and changed its key in epoch 38. From 13 epochs later, 46 campaigns that needed its earlier claims were not listed by a further copy. Those claims were still in every tally.
 
-**Cause.** The claims of a replaced key soon list nothing, since anybody may hold that key. So a peer signs its own rows anew. A wiped peer gets back only what it keeps or carries for others, and those rows are not its own.
+**Cause.** The claims of a replaced key soon list nothing, since anybody may hold that key. So a peer signs its own rows anew. A wiped peer gets back only what it keeps or carries for others, and those rows are not marked as its own.
 
-**Rejected on paper.** It could sign anew every row that bears its name and its old key's signature. But a thief of that key can put such rows on its shelves, with any date, and the new key would make those count for a window. That is what the rule is there to prevent.
-It would also mend little beyond 32 members, where a peer gets back only a part of its claims.
+**Fix.** A peer that has lost its disk, or imported it, signs anew every row that its old key signed. Alone, that listed 3 of 12 campaigns among 42 members, since other committees had the rest. So in the version that replaces its key it also visits every former member, and each serves it the rows in its name.
 
-**Test.** `TestAClaimListsAfterItsHolderHasLostItsDiskAndChangedItsKey` is expected to fail.
+**Cost.** We had first rejected this, because a thief of the key can plant such rows. That stands: after a loss, what a thief plants until twelve epochs into that version counts for the window, as that one seat's. A victim should leave, and join with a new key. [A simpler rule](../rules-of-their-own-time.md#what-lost-claims-belong-to-the-seat) would have given every thief that power.
+
+**What remains,** by reading. Other committees' rows do not come back beyond 4,096 members, where nobody visits. Nor do they if the member is away for those twelve epochs, or after an import with no loss (K310).
+
+**Tests.** `TestAClaimListsAfterItsHolderHasLostItsDiskAndChangedItsKey`, `TestWhichUnmarkedClaimsAreSignedAnew` and `TestClaimsInEveryCommitteeOutlastAWipeAndANewKey`. Without the visits, the last left 4 of 12 unlisted after an early wipe, and all 12 after a wipe as the version began.

@@ -79,7 +79,7 @@ func (p *Plane) takeNew(l *link, lane Lane, t *table, r Row) bool {
 	at := placesUnder(v, r.Report.Item)
 	marks := p.believe(l, r.Marks, at)
 	if !marks.has(toAny) {
-		return true
+		return p.takeBack(t, r, at)
 	}
 	// The end of an allowance takes only verified reports, so that others' forgeries cannot use it all up.
 	left := p.allowed(t, r.Report.Holder, at, marks)

@@ -17,7 +17,7 @@ import (
 type link struct {
 	id              roster.ID
 	committee, seat int // or nowhere, if it has left
-	mate            bool
+	mate, rekeyed   bool
 	// index is its place in Plane.streams. It is nowhere unless this is a mate, or on this peer's path.
 	index int
 
@@ -46,7 +46,7 @@ func (p *Plane) newLink(id roster.ID) *link {
 	l := &link{id: id, committee: nowhere, seat: nowhere, index: nowhere, ration: p.newRation(2), suspicion: p.suspicionOf(id)}
 	if place, seated := p.seat.Rules.Layout.Place(id); seated {
 		l.committee, l.seat = place.Committee, place.Seat
-		l.mate = l.committee == p.committee
+		l.mate, l.rekeyed = l.committee == p.committee, p.hasNewKey(id)
 	}
 	// A member's mates all send in its slot. It passes that on a little later, and so a link has one frame in a beat.
 	l.phase = slotOf(l.seat)
