@@ -71,6 +71,7 @@ func TestConnectMakesTheSettingsOfTheGuide(t *testing.T) {
 			t.Errorf("it has %s, and the guide %s", got, want)
 		}
 	}
+	byHand.postconf("-PX", byHand.smtp+"/inet/local_header_rewrite_clients") // The guide has that only for a port behind a local proxy.
 	got, want := fresh.postconf("-P"), byHand.postconf("-P")
 	if !lo.ElementsMatch(strings.Split(strings.ReplaceAll(got, fresh.smtp, ""), "\n"), strings.Split(strings.ReplaceAll(want, byHand.smtp, ""), "\n")) {
 		t.Errorf("its services have\n%s, and the guide's\n%s", got, want)

@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // byTheGuide adds what the guide has postconf set, but for the milter's address and how long it is waited for.
@@ -128,11 +130,32 @@ func TestBehindEximAKnownSenderMaySignTheFieldsThatEximRemoves(t *testing.T) {
 	}
 }
 
+// keepingBcc has the settings that 255bbc7b made, which sites may still have.
+func keepingBcc(o relayOptions) relayOptions {
+	o.settings += "smtp_header_checks = regexp:{ { /^(Resent-)?Bcc:/ IGNORE } }\nlmtp_header_checks = $smtp_header_checks\n"
+	o.services = append(o.services, []string{"-P", "inbound/unix/message_drop_headers="})
+	return o
+}
+
+func TestByTheGuideAKnownSenderMaySignItsBcc(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "M69", "a signed Bcc costs the signature") {
+		return
+	}
+	n, choir := start(t, "claim"), newOpendkim(t, "choir.example")
+	n.senders(0, "add", choir.domain)
+	r := n.relay(0, byTheGuide(t, "--resolver", serveKeys(t, choir)))
+	r.await("reader", choir.signSimply("Content-Length: 5\n"+letter(choir.domain, 0, news)), "delivered [known;")
+	if got := r.fate("reader", choir.signSimply("Bcc: reader@relay.example\n"+letter(choir.domain, 0, news))); !strings.HasPrefix(got, "delivered [known;") {
+		t.Errorf("a signed Bcc costs the signature: %s", got)
+	}
+}
+
 func TestBehindPostfixAKnownSenderMaySignItsBcc(t *testing.T) {
 	t.Parallel()
 	n, choir := start(t, "claim"), newOpendkim(t, "choir.example")
 	n.senders(0, "add", choir.domain)
-	r := n.relay(0, byTheGuide(t, "--resolver", serveKeys(t, choir)))
+	r := n.relay(0, keepingBcc(byTheGuide(t, "--resolver", serveKeys(t, choir))))
 	r.await("reader", choir.signSimply(letter(choir.domain, 0, news)), "delivered [known;")
 	for _, field := range []string{"Bcc: reader@relay.example", "Resent-Bcc: reader@relay.example", "Content-Length: 5"} {
 		signed := choir.signSimply(field + "\n" + letter(choir.domain, 0, news))
@@ -154,7 +177,7 @@ func TestMailThatPostfixHandsOnHasNoBccHoweverManyThereWere(t *testing.T) {
 	t.Parallel()
 	n := start(t, "claim")
 	for protocol, flags := range map[string][]string{"smtp": nil, "lmtp": {"-L"}} {
-		o, next := byTheGuide(t), freeAddress(t)
+		o, next := keepingBcc(byTheGuide(t)), freeAddress(t)
 		o.settings += "virtual_transport = onward:[" + strings.Replace(next, ":", "]:", 1) + "\n"
 		o.services = append(o.services, []string{"-M", "onward/unix = onward unix - - n - - " + protocol})
 		r := n.relay(0, o)

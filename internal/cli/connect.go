@@ -25,7 +25,7 @@ Subject: Tallyfold is connected
 Date: %s
 Auto-Submitted: auto-generated
 
-This message has come through Tallyfold's milter. Its X-Tallyfold header shows what the node made of it.
+If this message has an X-Tallyfold header, it has come through Tallyfold's milter. The header shows what the node made of it.
 `
 
 // changeFlags are those of a command that changes another program's settings.
@@ -70,7 +70,8 @@ func newConnectPostfix() *cobra.Command {
 		Use:   "postfix",
 		Short: "Have Postfix show its mail to the milter",
 		Long: `This adds Tallyfold to main.cf and master.cf, and prints each change. Your own milters and header checks stay in force.
-It then reloads Postfix, tries the path to the node, and sends the postmaster a test message.
+It then reloads Postfix, tries the path to the node, and sends the postmaster a test message. If that fails, the files are put back.
+If a setting of yours is in the way, it names that and changes nothing.
 
 It can be given again at any time, and adds only what is missing. --undo takes out what it has added, and keeps your later edits.`,
 		Example: "  sudo tallyfold connect postfix\n  sudo tallyfold connect postfix --milter 10.0.0.1:7402",
@@ -102,33 +103,50 @@ func (o connectPostfixOptions) connect(ctx context.Context, out io.Writer, postf
 	if err != nil {
 		return err
 	}
-	plan, err := postfix.Plan(ports, o.milter)
+	plan, err := postfix.Plan(ctx, o.service, o.milter)
 	if err != nil {
-		return err
+		return fmt.Errorf("nothing was changed: %w", err)
 	}
 	if err := checkMilter(ctx, plan.Milter); err != nil && !o.dryRun {
 		return err
 	}
-	showChanges(out, postfix.Dir, plan.Changes)
+	return o.apply(ctx, out, plan, func() error { return o.try(ctx, out, postfix, ports) })
+}
+
+// apply leaves the files as they were, unless Postfix is stopped, or takes the new ones and passes try.
+func (o connectPostfixOptions) apply(ctx context.Context, out io.Writer, plan *connect.Plan, try func() error) error {
+	showChanges(out, plan.Dir, plan.Changes)
 	for _, note := range plan.Notes {
 		fmt.Fprintln(out, note)
 	}
 	if o.dryRun {
 		return nil
 	}
-	if len(plan.Changes) > 0 {
-		if err := plan.Apply(ctx, o.service); err != nil {
-			return err
-		}
-	}
-	if !postfix.Running(ctx) {
-		fmt.Fprintln(out, "Postfix is not running. Start it, and give this again to try the path.")
-		return nil
-	}
-	if err := postfix.Reload(ctx); err != nil {
+	takeBack, err := plan.Apply()
+	if err != nil {
 		return err
 	}
-	return o.try(ctx, out, postfix, ports)
+	ctx = context.WithoutCancel(ctx) // An interrupt ends only try.
+	if !plan.Running(ctx) {
+		if !o.undo {
+			fmt.Fprintln(out, "Postfix is not running. Start it, and give this again to try the path.")
+		}
+		return nil
+	}
+	unloaded := plan.Reload(ctx)
+	if err = unloaded; err == nil {
+		err = try()
+	}
+	if err == nil {
+		return nil
+	}
+	if stuck := takeBack(); stuck != nil {
+		return errors.Join(err, stuck)
+	}
+	if unloaded == nil {
+		err = errors.Join(err, plan.Reload(ctx))
+	}
+	return fmt.Errorf("the files are as they were, since %w", err)
 }
 
 // checkMilter keeps Postfix from waiting, for each client, at an address that has no milter.
@@ -144,18 +162,26 @@ func checkMilter(ctx context.Context, milter string) error {
 	return conn.Close()
 }
 
+// try does not fail if the site's own rules refuse its mail. It says what it could not see.
 func (o connectPostfixOptions) try(ctx context.Context, out io.Writer, postfix *connect.Postfix, ports []connect.Setting) error {
+	seen := "Postfix reaches the milter, and the milter reaches its node."
 	for _, port := range ports {
-		if err := patiently(ctx, func() error { return postfix.Probe(ctx, port) }); err != nil {
-			return fmt.Errorf("the settings are made, but at %s %w; `tallyfold doctor` looks for the cause, and --undo takes them back", port, err)
+		switch err := patiently(ctx, func() error { return postfix.Probe(ctx, port) }); {
+		case errors.Is(err, connect.ErrRefused):
+			seen = fmt.Sprintf("The path was not tried, since at %s %v.", port, err)
+		case err != nil:
+			return fmt.Errorf("at %s %w; the logs of Postfix and of the milter say why", port, err)
 		}
 	}
-	fmt.Fprintln(out, "Postfix reaches the milter, and the milter reaches its node.")
-	id, err := postfix.Send(ctx, ports[0], o.to, fmt.Appendf(nil, testMessage, time.Now().Format(time.RFC1123Z)))
-	if err != nil {
-		return fmt.Errorf("it is connected, but no test message was sent: %w", err)
+	fmt.Fprintln(out, seen)
+	switch id, err := postfix.Send(ctx, ports[0], o.to, fmt.Appendf(nil, testMessage, time.Now().Format(time.RFC1123Z))); {
+	case errors.Is(err, connect.ErrRefused):
+		fmt.Fprintf(out, "The settings are made, but no test message was sent, since %v.\n", err)
+	case err != nil:
+		return err
+	default:
+		fmt.Fprintf(out, "A test message for %s is queued as %s. See that it arrives with an X-Tallyfold header.\n", o.to, id)
 	}
-	fmt.Fprintf(out, "A test message for %s is queued as %s. It has an X-Tallyfold header.\n", o.to, id)
 	return nil
 }
 
@@ -170,17 +196,11 @@ func patiently(ctx context.Context, try func() error) error {
 }
 
 func (o connectPostfixOptions) disconnect(ctx context.Context, out io.Writer, postfix *connect.Postfix) error {
-	changes, err := postfix.PlanUndo()
+	plan, err := postfix.PlanUndo(ctx)
 	if err != nil {
-		return err
+		return fmt.Errorf("nothing was changed: %w", err)
 	}
-	if showChanges(out, postfix.Dir, changes); o.dryRun {
-		return nil
-	}
-	if err := postfix.Undo(ctx, changes); err != nil || !postfix.Running(ctx) {
-		return err
-	}
-	return postfix.Reload(ctx)
+	return o.apply(ctx, out, plan, func() error { return nil })
 }
 
 func showChanges(out io.Writer, dir string, changes []connect.Change) {
@@ -195,10 +215,10 @@ func showChanges(out io.Writer, dir string, changes []connect.Change) {
 			}
 			fmt.Fprint(out, heading)
 			if heading = ""; c.Was != nil {
-				fmt.Fprintf(out, "- %s = %s\n", c.Setting, *c.Was)
+				fmt.Fprintf(out, "- %s = %s\n", c.Setting, strings.ReplaceAll(*c.Was, "\n", "\n- "))
 			}
 			if c.Now != nil {
-				fmt.Fprintf(out, "+ %s = %s\n", c.Setting, *c.Now)
+				fmt.Fprintf(out, "+ %s = %s\n", c.Setting, strings.ReplaceAll(*c.Now, "\n", "\n+ "))
 			}
 		}
 	}

@@ -70,15 +70,12 @@ While the node is stale, slow or down, mail is delivered.
   requeued_header_checks = regexp:{ { /^X-Tallyfold: (spam|suspect|popular|remembered|reported|similar|related); score=[1-4];/ DUNNO } }, $common_header_checks
   mime_header_checks =
   nested_header_checks =
-  smtp_header_checks = regexp:{ { /^(Resent-)?Bcc:/ IGNORE } }
-  lmtp_header_checks = $smtp_header_checks
 
 Any other milters go between the two: senders are learnt only from mail that gets to the second.
-And in master.cf, so that it sees every field that a sender may have signed, and requeued mail keeps its score:
+And in master.cf, so that it sees fields that a sender may have signed, and requeued mail keeps its score:
 
   smtp     inet  n - y - - smtpd -o cleanup_service_name=inbound -o milter_macro_daemon_name=INBOUND
-    -o local_header_rewrite_clients=
-  inbound  unix  n - n - 0 cleanup -o message_drop_headers=
+  inbound  unix  n - n - 0 cleanup -o message_drop_headers=bcc,resent-bcc
   pickup   unix  n - y 60 1 pickup -o cleanup_service_name=requeued
   requeued unix  n - n - 0 cleanup -o header_checks=$requeued_header_checks
 

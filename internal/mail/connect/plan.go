@@ -4,12 +4,10 @@ package connect
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
-	"net"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -24,17 +22,22 @@ const (
 	milterLimits = "protocol=6, default_action=accept, connect_timeout=5s, command_timeout=10s, content_timeout=30s"
 	dropForged   = "regexp:{ { /^X-Tallyfold:/ IGNORE } }"
 	keepScored   = "regexp:{ { /^X-Tallyfold: (spam|suspect|popular|remembered|reported|similar|related); score=[1-4];/ DUNNO } }"
-	dropBcc      = "regexp:{ { /^(Resent-)?Bcc:/ IGNORE } }"
 )
+
+// leftToMilter are the fields that Postfix is to keep for the scan, since a sender may have signed them. Bcc is
+// not among them: nothing would remove it while the milter is down.
+var leftToMilter = []string{"content-length", "return-path"}
 
 // Change is to one setting. A nil value is that of one which is not written.
 type Change struct {
 	Setting Setting `json:"setting"`
 	Was     *string `json:"was"`
 	Now     *string `json:"now"`
+	// Form is Was with the spaces or braces that were around it. Early records lack it.
+	Form *string `json:"form,omitempty"`
 }
 
-// Plan has changes in an order in which Postfix works after each.
+// Plan has changes that postconf has tried, on a copy of the files.
 type Plan struct {
 	Changes []Change
 	// Notes say what is left to the operator.
@@ -43,209 +46,207 @@ type Plan struct {
 	Milter string
 
 	*Postfix
+	draft files
+	// record is to be kept beside the draft. It is nil for an undo.
+	record *record
 }
 
-var milterAddress = regexp.MustCompile(`\b(inet|unix):[^\s,}]+`)
+var milterAddress = regexp.MustCompile(`\b(inet|unix):[^\s,{}$]+`)
 
-// Mentions says whether any setting is one of ours.
-func (p *Postfix) Mentions() bool {
-	return slices.ContainsFunc(lo.Values(p.expanded), func(value string) bool {
-		return strings.Contains(value, "X-Tallyfold") || strings.Contains(value, DefaultMilter)
-	}) || p.written["tallyfold"] != "" || p.hasRecord()
+// Milter returns the address that is set, or else the default.
+func (p *Postfix) Milter() string {
+	return cmp.Or(milterAddress.FindString(p.expanded["tallyfold"]), milterAddress.FindString(maskedValue(p.written["tallyfold"])), DefaultMilter)
 }
 
-// UsesRspamd says whether it has that as a milter, at its usual port or by name.
-func (p *Postfix) UsesRspamd() bool {
-	return strings.Contains(p.expanded["smtpd_milters"], ":11332") || strings.Contains(p.expanded["smtpd_milters"], "rspamd")
-}
-
-// Ports returns the services at which strangers' mail comes in: that which is named, or else all on port 25.
-func (p *Postfix) Ports(named string) ([]Setting, error) {
-	var found []Setting
-	named = cmp.Or(named, p.readRecordedPort())
-	for _, s := range slices.Sorted(maps.Keys(p.written)) {
-		address, isPort := strings.CutSuffix(string(s), "/inet")
-		usual := slices.Contains([]string{"smtp", "25"}, address[strings.LastIndexByte(address, ':')+1:])
-		if isPort && (address == named || named == "" && usual) && slices.Contains([]string{"smtpd", "postscreen"}, p.command(s)) {
-			found = append(found, s)
-		}
-	}
-	if len(found) == 0 {
-		return nil, fmt.Errorf("%s/master.cf has no smtpd on port %s; name the service that takes strangers' mail with --service", p.Dir, cmp.Or(named, "25"))
-	}
-	return found, nil
-}
-
-// Address returns where this machine reaches a port.
-func (p *Postfix) Address(port Setting) string {
-	address := strings.TrimSuffix(string(port), "/inet")
-	host, number, err := net.SplitHostPort(address)
-	if err != nil {
-		host, number = strings.Trim(lo.FirstOrEmpty(items(p.expanded["inet_interfaces"])), "[]"), address
-	}
-	if slices.Contains([]string{"", "all", "loopback-only", "0.0.0.0", "::"}, host) {
-		host = lo.Ternary(host == "::" || p.expanded["inet_protocols"] == "ipv6", "::1", "127.0.0.1")
-	}
-	return net.JoinHostPort(host, strings.Replace(number, "smtp", "25", 1))
-}
-
-// Plan returns what is missing for these ports. With no milter, it keeps the one that is set, or else takes the default.
-func (p *Postfix) Plan(ports []Setting, milter string) (*Plan, error) {
+// Plan returns what is missing for the ports that [Postfix.Ports] finds. With no milter, it keeps [Postfix.Milter].
+func (p *Postfix) Plan(ctx context.Context, namedPort, milter string) (*Plan, error) {
 	var major, minor int
 	if _, err := fmt.Sscanf(p.expanded["mail_version"], "%d.%d", &major, &minor); err != nil || major*100+minor < 307 {
-		return nil, fmt.Errorf("this is Postfix %s, and these settings take 3.7; make them by hand, as the manual's page on Postfix says", p.expanded["mail_version"])
+		return nil, fmt.Errorf("this is Postfix %s, and these settings take 3.7; %s", p.expanded["mail_version"], byHand)
 	}
-	plan := &Plan{Postfix: p}
-	plan.nameMilter(milter)
-	if err := plan.checkForForgeries(); err != nil {
+	ports, err := p.Ports(namedPort)
+	if err != nil {
 		return nil, err
 	}
-	plan.hideBlindCopies()
-	for _, port := range ports {
-		if err := plan.connectPort(p.smtpdOf(port)); err != nil {
-			return nil, err
-		}
+	plan := &Plan{Postfix: p, draft: maps.Clone(p.files), Milter: cmp.Or(milter, p.Milter())}
+	if err := cmp.Or(p.checkReading(ctx), p.checkPorts(ports), plan.nameMilter(), plan.checkForForgeries()); err != nil {
+		return nil, err
 	}
-	if !plan.hasMilter("non_smtpd_milters") && !refersTo(p.written["non_smtpd_milters"], "smtpd_milters") {
-		plan.set("non_smtpd_milters", listOf("$tallyfold", p.written["non_smtpd_milters"]))
+	for _, smtpd := range lo.Uniq(lo.Map(ports, func(port Setting, _ int) Setting { return p.smtpdOf(port) })) {
+		plan.connectCleanup(smtpd)
+		plan.connectMilter(smtpd)
 	}
-	plan.keepRequeued()
-	for _, file := range lo.Uniq(lo.Map(plan.Changes, func(c Change, _ int) string { return c.Setting.File() })) {
-		if target, err := os.Readlink(filepath.Join(p.Dir, file)); err == nil {
-			plan.Notes = append(plan.Notes, fmt.Sprintf("%s is a link, which postconf replaces with a file. So %s does not get these changes.", file, target))
-		}
+	if own := p.written["non_smtpd_milters"]; !plan.hasMilter("non_smtpd_milters") && !(refersTo(own, "smtpd_milters") && plan.hasMilter("smtpd_milters")) {
+		plan.set("non_smtpd_milters", listOf("non_smtpd_milters", "$tallyfold", own))
 	}
-	return plan, nil
-}
-
-// smtpdOf returns the service behind postscreen, if a port has that.
-func (p *Postfix) smtpdOf(port Setting) Setting {
-	if p.command(port) != "postscreen" {
-		return port
+	if err := plan.keepRequeued(); err != nil {
+		return nil, err
 	}
-	return Setting(p.expanded[p.inForce(port, "smtpd_service_name")] + "/pass")
+	if err := plan.try(ctx, ports); err != nil {
+		return nil, err
+	}
+	return plan, plan.extendRecord(namedPort)
 }
 
 func (p *Plan) set(s Setting, value string) {
-	was, written := p.written[s]
-	planned := slices.ContainsFunc(p.Changes, func(c Change) bool { return c.Setting == s }) // Ports share most settings.
-	if !planned && (!written || was != value) {
-		p.Changes = append(p.Changes, Change{s, lo.Ternary(written, &was, nil), &value})
+	switch at, written := p.draft.find(s); {
+	case !written:
+		p.Changes = append(p.Changes, Change{Setting: s, Now: &value})
+		p.draft.add(s, value)
+	case p.draft.valueAt(at) != value:
+		p.Changes = append(p.Changes, Change{s, new(p.draft.valueAt(at)), &value, new(at.form.of(p.draft[s.File()]))})
+		p.draft.put(at, value)
 	}
 }
 
-func (p *Plan) nameMilter(address string) {
-	definition := p.written["tallyfold"]
-	earlier := milterAddress.FindString(definition)
-	if p.Milter = cmp.Or(address, earlier, DefaultMilter); earlier == "" {
-		definition = "{ " + p.Milter + ", " + milterLimits + " }"
-	} else {
-		definition = strings.Replace(definition, earlier, p.Milter, 1)
+func (p *Plan) nameMilter() error {
+	definition, written := p.written["tallyfold"]
+	switch earlier := p.Postfix.Milter(); {
+	case milterAddress.FindString(p.Milter) != p.Milter:
+		return fmt.Errorf("%q is not a milter's address; write one like 127.0.0.1:7402 or unix:tallyfold/milter", p.Milter)
+	case !written:
+		p.set("tallyfold", "{ "+p.Milter+", "+milterLimits+" }")
+	case strings.Contains(definition, earlier):
+		p.set("tallyfold", strings.ReplaceAll(definition, earlier, p.Milter))
+	case earlier != p.Milter || !strings.Contains(p.expanded["tallyfold"], earlier):
+		return errors.New("main.cf has a parameter tallyfold that does not spell out the milter's address; correct that, or give it another name")
 	}
-	p.set("tallyfold", definition)
-}
-
-func (p *Plan) hasMilter(list Setting) bool {
-	return refersTo(p.written[list], "tallyfold") || slices.Contains(milterAddress.FindAllString(p.expanded[list], -1), p.Milter)
-}
-
-// checkForForgeries moves the site's own header checks to common_header_checks, so that requeued mail can have them too.
-func (p *Plan) checkForForgeries() error {
-	own, common := p.written["header_checks"], p.written["common_header_checks"]
-	switch {
-	case strings.Contains(p.expanded["header_checks"], "X-Tallyfold"):
-		return nil
-	case strings.Contains(common, "X-Tallyfold"):
-		p.set("header_checks", listOf("$common_header_checks", own))
-		return nil
-	case common != "" && own != "$common_header_checks":
-		return errors.New("main.cf has a common_header_checks of its own; give that another name")
-	}
-	for _, name := range []Setting{"mime_header_checks", "nested_header_checks"} { // They are to have only the site's own.
-		if list, written := p.written[name]; !written || refersTo(list, "header_checks") {
-			p.set(name, listOf(lo.Map(items(cmp.Or(list, "$header_checks")), func(item string, _ int) string {
-				return lo.Ternary(isReference(item, "header_checks"), cmp.Or(common, own), item)
-			})...))
-		}
-	}
-	p.set("common_header_checks", listOf(dropForged, cmp.Or(common, own)))
-	p.set("header_checks", "$common_header_checks")
 	return nil
 }
 
-func (p *Plan) hideBlindCopies() {
-	for _, name := range []Setting{"smtp_header_checks", "lmtp_header_checks"} {
-		if !strings.Contains(p.expanded[name], "Bcc:") && !refersTo(p.written[name], "smtp_header_checks") {
-			p.set(name, listOf(dropBcc, p.written[name]))
+func (p *Plan) hasMilter(list Setting) bool {
+	has := milterAddress.FindAllString(p.expanded[list], -1)
+	return refersTo(p.draft.value(list), "tallyfold") || slices.Contains(has, p.Milter) || p.written["tallyfold"] != "" && slices.Contains(has, p.Postfix.Milter())
+}
+
+func hasOurRule(checks string) bool { return strings.Contains(checks, "X-Tallyfold") }
+
+// checkForForgeries moves the site's own header checks to common_header_checks, so that requeued mail can have them too.
+func (p *Plan) checkForForgeries() error {
+	if hasOurRule(p.expanded["header_checks"]) {
+		return nil
+	}
+	own := p.written["header_checks"]
+	switch common, written := p.written["common_header_checks"]; {
+	case hasOurRule(common):
+		p.keepOwnChecks(own)
+		p.set("header_checks", listOf("header_checks", "$common_header_checks", own))
+	case !written:
+		p.keepOwnChecks(own)
+		p.set("common_header_checks", listOf("common_header_checks", dropForged, own))
+		p.set("header_checks", "$common_header_checks")
+	case own == "$common_header_checks":
+		p.keepOwnChecks(common)
+		p.set("common_header_checks", listOf("common_header_checks", dropForged, common))
+	default:
+		return errors.New("main.cf has a common_header_checks of its own; give that another name")
+	}
+	return nil
+}
+
+// keepOwnChecks gives only the site's own to whatever refers to header_checks. Our rule would change attached messages, or remove the real header.
+func (p *Plan) keepOwnChecks(own string) {
+	lists := map[Setting]string{"mime_header_checks": "$header_checks", "nested_header_checks": "$header_checks"}
+	maps.Copy(lists, p.written)
+	for _, s := range slices.Sorted(maps.Keys(lists)) {
+		service, _, _ := s.split()
+		if s.isService() || !refersTo(lists[s], "header_checks") || p.inForce(service, "header_checks") != "header_checks" {
+			continue
+		}
+		p.set(s, replaceItems(lists[s], referenceTo("header_checks"), uncommented(own)))
+		for _, other := range p.services("cleanup", "smtp", "lmtp") { // For one with header_checks of its own, the reference meant those.
+			if s.File() == mainCF && p.inForce(other, "header_checks") != "header_checks" && p.inForce(other, s) == s {
+				p.set(other.option(s), uncommented(lists[s]))
+			}
 		}
 	}
 }
 
-func (p *Plan) connectPort(smtpd Setting) error {
-	if p.expanded[p.inForce(smtpd, "smtpd_proxy_filter")] != "" {
-		return errors.New("with smtpd_proxy_filter the milters of port 25 see no text; make the settings by hand, as the manual's page on Postfix says")
-	}
-	if overrides := p.expanded[p.inForce(smtpd, "receive_override_options")]; strings.Contains(overrides, "no_milters") || strings.Contains(overrides, "no_header_body_checks") {
-		return fmt.Errorf("%s has receive_override_options = %s, which turns off the milter, or the check for a forged header; take that out", smtpd, overrides)
-	}
+// connectCleanup has a port keep signed fields for the milter, and check for forgeries.
+func (p *Plan) connectCleanup(smtpd Setting) {
 	cleanup := p.cleanupOf(smtpd)
-	if dropped, set := p.written[cleanup.option("message_drop_headers")]; !set || dropped != "" {
-		options := map[Setting]string{"message_drop_headers": ""}
-		if own, set := p.written[cleanup.option("header_checks")]; set {
-			options["header_checks"] = listOf(dropForged, own)
-		}
+	dropped := func(list Setting) (has, wanted []string) {
+		has = items(p.expanded[list])
+		return has, lo.Reject(has, func(name string, _ int) bool { return slices.Contains(leftToMilter, strings.ToLower(name)) })
+	}
+	if own, set := p.written[cleanup.option("message_drop_headers")]; set && own == "" && hasOurRule(p.valueFor(cleanup, "header_checks")) {
+		_, wanted := dropped("message_drop_headers") // Earlier releases emptied it.
+		p.set(cleanup.option("message_drop_headers"), strings.Join(wanted, ","))
+	}
+	options := map[Setting]string{}
+	if has, wanted := dropped(p.inForce(cleanup, "message_drop_headers")); len(has) != len(wanted) {
+		options["message_drop_headers"] = strings.Join(wanted, ",")
+	}
+	if checks := p.inForce(cleanup, "header_checks"); checks != "header_checks" && !hasOurRule(p.expanded[checks]) {
+		options["header_checks"] = listOf(checks, dropForged, uncommented(p.written[checks]))
+	}
+	if len(options) > 0 {
 		p.giveCleanup(smtpd, "inbound", options)
 	}
-	if name, set := p.written[smtpd.option("milter_macro_daemon_name")]; set && name != "INBOUND" {
-		p.Notes = append(p.Notes, fmt.Sprintf("%s keeps its milter_macro_daemon_name, %s. So mail from loopback that has passed this server before is not judged again.", smtpd, name))
-	} else {
+}
+
+func (p *Plan) connectMilter(smtpd Setting) {
+	if name, set := p.written[p.inForce(smtpd, "milter_macro_daemon_name")]; !set {
 		p.set(smtpd.option("milter_macro_daemon_name"), "INBOUND")
-	}
-	if _, set := p.written[smtpd.option("local_header_rewrite_clients")]; !set {
-		p.set(smtpd.option("local_header_rewrite_clients"), "")
+	} else if name != "INBOUND" {
+		p.Notes = append(p.Notes, fmt.Sprintf("%s keeps its milter_macro_daemon_name, %s. So mail from loopback that has passed this server before is not judged again.", smtpd, name))
 	}
 	if milters := p.inForce(smtpd, "smtpd_milters"); !p.hasMilter(milters) {
-		filtered := p.expanded[p.inForce(smtpd, "content_filter")] != ""
-		p.set(milters, listOf("$tallyfold", p.written[milters], lo.Ternary(filtered, "", "$tallyfold")))
+		filtered := p.valueFor(smtpd, "content_filter") != ""
+		p.set(milters, listOf(milters, "$tallyfold", p.written[milters], lo.Ternary(filtered, "", "$tallyfold")))
 		if filtered {
 			p.Notes = append(p.Notes, "There is a content filter. For senders to be learnt, give the smtpd that takes mail back from it the options in the manual's page on Postfix.")
 		}
 	}
-	return nil
 }
 
-func (p *Plan) keepRequeued() {
-	pickup, _ := lo.FindKeyBy(p.written, func(s Setting, _ string) bool { return s.flag() == "-M" && p.command(s) == "pickup" })
+func (p *Plan) keepRequeued() error {
+	pickup := lo.FirstOrEmpty(p.services("pickup"))
 	checks := p.inForce(p.cleanupOf(pickup), "header_checks")
-	if pickup == "" || strings.Contains(p.expanded[checks], "score=") {
-		return
+	if pickup == "" || strings.Contains(p.expanded[checks], keepScored) {
+		return nil
 	}
-	rest := listOf(dropForged, p.written[checks])
-	if checks == "header_checks" { // An option of that name cannot refer to it.
-		own := p.written[checks]
-		rest = lo.Ternary(strings.Contains(p.expanded[checks], "X-Tallyfold"), own, "$common_header_checks")
+	rest := uncommented(p.draft.value(checks)) // An option of that name cannot refer to it.
+	if checks != "header_checks" {
+		rest = listOf("requeued_header_checks", dropForged, rest)
 	}
-	p.set("requeued_header_checks", listOf(keepScored, rest))
+	if own, written := p.written["requeued_header_checks"]; !written {
+		p.set("requeued_header_checks", listOf("requeued_header_checks", keepScored, rest))
+	} else if !hasOurRule(own) {
+		return errors.New("main.cf has a requeued_header_checks of its own; give that another name")
+	}
+	if p.written[checks] == "$requeued_header_checks" {
+		return nil
+	}
+	if p.command(p.cleanupOf(pickup)) == "" {
+		return fmt.Errorf("master.cf lacks %s, which %s uses", p.cleanupOf(pickup), pickup)
+	}
 	p.giveCleanup(pickup, "requeued", map[Setting]string{"header_checks": "$requeued_header_checks"})
-}
-
-func (p *Postfix) cleanupOf(service Setting) Setting {
-	return Setting(p.expanded[p.inForce(service, "cleanup_service_name")] + "/unix")
+	return nil
 }
 
 // giveCleanup gives a service a copy of its cleanup service, with further options. The copy has a name that is free.
 func (p *Plan) giveCleanup(service Setting, name string, options map[Setting]string) {
 	original := p.cleanupOf(service)
-	if own := strings.TrimSuffix(string(original), "/unix"); own != "cleanup" {
+	own := strings.TrimSuffix(string(original), "/unix")
+	if own != "cleanup" {
 		name = own + "-tallyfold"
 	}
 	for p.written[Setting(name+"/unix")] != "" {
 		name += "-tallyfold"
 	}
-	_, rest, _ := strings.Cut(p.written[original], " ")
-	p.set(Setting(name+"/unix"), name+" "+rest)
-	for _, option := range slices.Sorted(maps.Keys(options)) {
-		p.set(Setting(name+"/unix").option(option), options[option])
+	if twin := Setting(name + "/unix"); p.draft.valueOf(twin) == nil { // Ports may share one.
+		p.set(twin, name+strings.TrimPrefix(uncommented(p.draft.value(original)), own))
+		if checks, set := p.written[original.option("header_checks")]; set && options["header_checks"] != "" {
+			for s, list := range p.draft.all() {
+				if in, option, _ := s.split(); in == twin && refersTo(list, "header_checks") {
+					options[option] = replaceItems(list, referenceTo("header_checks"), uncommented(checks))
+				}
+			}
+		}
+		for _, option := range slices.Sorted(maps.Keys(options)) {
+			p.set(twin.option(option), options[option])
+		}
 	}
 	p.set(service.option("cleanup_service_name"), name)
 }

@@ -3,14 +3,16 @@ package connect
 // This file applies changes to Postfix, and keeps what is needed to undo them.
 
 import (
-	"context"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"unicode/utf8"
 
 	"github.com/samber/lo"
@@ -27,6 +29,8 @@ const maxRecordBytes = 1 << 20
 type record struct {
 	Port    string   `json:"port,omitempty"`
 	Changes []Change `json:"changes"`
+	// Unended has the last line of each file in which that had no line end.
+	Unended map[string]string `json:"unended,omitempty"`
 }
 
 func (p *Postfix) recordPath() string { return filepath.Join(p.Dir, recordFile) }
@@ -46,113 +50,94 @@ func (p *Postfix) hasRecord() bool {
 }
 
 func (p *Postfix) readRecordedPort() string {
-	r, _ := p.readRecord() // Apply and Undo tell of damage.
+	r, _ := p.readRecord() // Plan and PlanUndo tell of damage.
 	return r.Port
 }
 
-// Apply first records the changes, so that it can be undone or given again even if it is killed.
-func (p *Plan) Apply(ctx context.Context, namedPort string) error {
+func (p *Plan) extendRecord(namedPort string) error {
 	r, err := p.readRecord()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	for _, c := range p.Changes {
-		if !utf8.ValidString(lo.FromPtr(c.Was) + lo.FromPtr(c.Now)) { // The record could not give it back.
-			return fmt.Errorf("nothing was changed, as the text for %s is not UTF-8; save %s in that", c.Setting, c.Setting.File())
+		if !utf8.ValidString(lo.FromPtr(c.Form) + lo.FromPtr(c.Now)) { // The record could not give it back.
+			return fmt.Errorf("the text for %s is not UTF-8; save %s in that", c.Setting, c.Setting.File())
 		}
 	}
-	r.Port, r.Changes = lo.CoalesceOrEmpty(namedPort, r.Port), append(r.Changes, p.Changes...)
-	text, _ := json.MarshalIndent(r, "", "  ") // Strings always encode.
-	if err := disk.Write(p.recordPath(), append(text, '\n'), disk.Public); err != nil {
-		return fmt.Errorf("%w; to change Postfix's settings, give this with sudo", err)
+	for file := range p.files {
+		if last := p.files.lastLine(file); last != "" && p.draft.lastLine(file) == "" {
+			r.Unended = lo.Assign(r.Unended, map[string]string{file: last})
+		}
 	}
-	return p.writeAll(ctx, p.Changes)
+	r.Port, r.Changes = cmp.Or(namedPort, r.Port), append(r.Changes, p.Changes...)
+	p.record = &r
+	return nil
 }
 
-// writeAll takes back what it has done, if one fails. An interrupt does not stop it halfway.
-func (p *Postfix) writeAll(ctx context.Context, changes []Change) error {
-	ctx = context.WithoutCancel(ctx)
-	if err := errors.Join(endLastLine(filepath.Join(p.Dir, "main.cf")), endLastLine(filepath.Join(p.Dir, "master.cf"))); err != nil {
-		return err
+// Apply puts the plan in place, or if it fails, nothing. It returns a function that puts back what was there.
+//
+// Postfix works after each step, and the record covers what is written. So a command that is killed can be undone, or given again.
+func (p *Plan) Apply() (takeBack func() error, err error) {
+	if now, err := readFiles(p.Dir); err != nil || !maps.Equal(now, p.files) {
+		return nil, cmp.Or(err, errors.New("the settings have been edited meanwhile; give this again"))
 	}
-	for i, c := range changes {
-		if err := p.write(ctx, c.Setting, c.Now); err != nil {
-			_ = p.write(ctx, c.Setting, c.Was) // It may be half done. If it is not begun, this fails in the same way.
-			for _, done := range slices.Backward(changes[:i]) {
-				err = errors.Join(err, p.write(ctx, done.Setting, done.Was))
-			}
-			return err
+	recorded, err := readIfThere(p.recordPath())
+	if err != nil {
+		return nil, err
+	}
+	steps := []FileChange{{Path: p.recordPath(), Was: recorded}}
+	for _, file := range []string{mainCF, masterCF} {
+		if p.draft[file] != p.files[file] {
+			steps = append(steps, FileChange{filepath.Join(p.Dir, file), new(p.files[file]), new(p.draft[file])})
+		}
+	}
+	if p.record == nil {
+		slices.Reverse(steps)
+	} else if len(p.Changes) > 0 {
+		text, _ := json.MarshalIndent(p.record, "", "  ") // Strings always encode.
+		steps[0].Now = new(string(text) + "\n")
+	} else {
+		steps = nil
+	}
+	for i, step := range steps {
+		if err := replaceFile(step.Path, step.Now); err != nil {
+			return nil, errors.Join(err, revert(steps[:i+1]))
+		}
+	}
+	return func() error { return revert(steps) }, nil
+}
+
+// revert stops at a failure, so that the record stays for what could not be put back.
+func revert(steps []FileChange) error {
+	for _, step := range slices.Backward(steps) {
+		if now, err := readIfThere(step.Path); err == nil && same(now, step.Was) {
+			continue
+		}
+		if err := replaceFile(step.Path, step.Was); err != nil {
+			return fmt.Errorf("%s could not be put back: %w", step.Path, err)
 		}
 	}
 	return nil
 }
 
-// endLastLine is needed since postconf would join the first line that it adds to one that has no end.
-func endLastLine(path string) error {
-	text, err := os.ReadFile(path)
-	if err != nil || len(text) == 0 || text[len(text)-1] == '\n' {
-		return err
+// replaceFile does so in one step. It keeps a link to the file, and its owner and mode. A nil text removes it.
+func replaceFile(path string, text *string) error {
+	if text == nil {
+		return os.Remove(path)
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteString("\n")
-	return errors.Join(err, file.Close())
-}
-
-// PlanUndo returns the changes that take ours out. What the operator has added to a list since then stays.
-func (p *Postfix) PlanUndo() ([]Change, error) {
-	r, err := p.readRecord()
+	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("`tallyfold connect` has changed nothing in %s", p.Dir)
+		return disk.Write(path, []byte(*text), disk.Public)
 	}
-	values, order := map[Setting]*string{}, []Setting(nil)
-	for _, c := range slices.Backward(r.Changes) {
-		now, seen := values[c.Setting]
-		if !seen {
-			now, order = p.valueOf(c.Setting), append(order, c.Setting)
-		}
-		values[c.Setting] = c.undone(now)
+	target, unresolved := filepath.EvalSymlinks(path)
+	if err := cmp.Or(err, unresolved); err != nil {
+		return err
 	}
-	// The site's own checks were moved there, and may have been edited since.
-	if own := values["common_header_checks"]; own != nil && slices.Contains(order, "header_checks") && !refersTo(lo.FromPtr(values["header_checks"]), "common_header_checks") {
-		values["header_checks"], values["common_header_checks"] = own, nil
+	if err := disk.Write(target, []byte(*text), info.Mode().Perm()); err != nil {
+		return err
 	}
-	var changes []Change
-	for _, s := range order {
-		if was := p.valueOf(s); !same(was, values[s]) {
-			changes = append(changes, Change{s, was, values[s]})
-		}
-	}
-	return changes, err
-}
-
-func (p *Postfix) valueOf(s Setting) *string {
-	value, written := p.written[s]
-	return lo.Ternary(written, &value, nil)
+	owner := info.Sys().(*syscall.Stat_t)
+	return os.Chown(target, int(owner.Uid), int(owner.Gid))
 }
 
 func same(a, b *string) bool { return (a == nil) == (b == nil) && lo.FromPtr(a) == lo.FromPtr(b) }
-
-// ourItems may be taken out of a list that has been edited.
-var ourItems = []string{"$tallyfold", dropForged, keepScored, dropBcc}
-
-// undone returns what a setting that now has some value is to have. Only ours use a service that we have added, or these two names.
-func (c Change) undone(now *string) *string {
-	switch {
-	case same(now, c.Now), c.Was == nil && (c.Setting.flag() == "-M" || c.Setting == "tallyfold" || c.Setting == "requeued_header_checks"):
-		return c.Was
-	case now == nil || !lo.Some(items(*now), ourItems):
-		return now
-	}
-	return new(listOf(lo.Without(items(*now), ourItems...)...))
-}
-
-// Undo makes the changes of [Postfix.PlanUndo], and forgets ours.
-func (p *Postfix) Undo(ctx context.Context, changes []Change) error {
-	if err := p.writeAll(ctx, changes); err != nil {
-		return err
-	}
-	return os.Remove(p.recordPath())
-}

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/mail/milter"
 )
 
@@ -25,16 +27,24 @@ var (
 	ErrNoServer = errors.New("no mail server answers")
 	ErrNoMilter = errors.New("the mail server takes mail without the milter")
 	ErrNoNode   = errors.New("the milter gets no answer from its node")
+	// ErrRefused says nothing of the path: the site's own rules may refuse our mail.
+	ErrRefused = errors.New("the mail server refuses")
 )
 
 // greet returns a session in which mail can begin. It goes by the server's own name, which resolves.
-func greet(ctx context.Context, address, name string) (*smtp.Client, error) {
+func (p *Postfix) greet(ctx context.Context, port Setting) (*smtp.Client, error) {
+	address, name := p.Address(port), p.expanded["myhostname"]
 	conn, err := (&net.Dialer{Timeout: smtpPatience}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNoServer, err)
 	}
 	_ = conn.SetDeadline(time.Now().Add(smtpPatience)) // It fails only once closed.
 	context.AfterFunc(ctx, func() { conn.Close() })
+	if p.valueFor(port, Setting(p.command(port)+"_upstream_proxy_protocol")) == "haproxy" {
+		from, to := conn.LocalAddr().(*net.TCPAddr), conn.RemoteAddr().(*net.TCPAddr)
+		// If this fails, so does the greeting.
+		fmt.Fprintf(conn, "PROXY %s %s %s %d %d\r\n", lo.Ternary(from.IP.To4() != nil, "TCP4", "TCP6"), from.IP, to.IP, from.Port, to.Port)
+	}
 	session, err := smtp.NewClient(conn, name)
 	if err == nil {
 		err = session.Hello(name)
@@ -53,22 +63,33 @@ func greet(ctx context.Context, address, name string) (*smtp.Client, error) {
 
 // Probe returns nil if mail at a port reaches the milter, and the milter reaches its node. It sends no message.
 func (p *Postfix) Probe(ctx context.Context, port Setting) error {
-	session, err := greet(ctx, p.Address(port), p.expanded["myhostname"])
+	session, err := p.greet(ctx, port)
 	if err != nil {
 		return err
 	}
 	defer session.Close()
 	defer session.Quit()
-	switch refusal, refused := errors.AsType[*textproto.Error](session.Mail(milter.ProbeSender)); {
-	case !refused:
+	err = session.Mail(milter.ProbeSender)
+	switch refusal, refused := errors.AsType[*textproto.Error](err); {
+	case err == nil:
 		return ErrNoMilter
+	case !refused:
+		return fmt.Errorf("%w at %s: %w", ErrNoServer, p.Address(port), err)
 	case strings.Contains(refusal.Msg, milter.ProbeReached):
 		return nil
 	case strings.Contains(refusal.Msg, milter.ProbeLost):
 		return ErrNoNode
 	default:
-		return fmt.Errorf("something refuses the probe before the milter can answer: %w", refusal)
+		return failed("the probe before the milter can answer", err)
 	}
+}
+
+// failed tells a refusal from a fault of the server's own, which has the status 4.3.
+func failed(what string, err error) error {
+	if refusal, refused := errors.AsType[*textproto.Error](err); refused && !strings.HasPrefix(refusal.Msg, "4.3.") {
+		return fmt.Errorf("%w %s: %w", ErrRefused, what, err)
+	}
+	return fmt.Errorf("the mail server fails to take %s: %w", what, err)
 }
 
 var queuedAs = regexp.MustCompile(`queued as (\w+)`)
@@ -76,17 +97,17 @@ var queuedAs = regexp.MustCompile(`queued as (\w+)`)
 // Send gives a port a message, as a stranger would, and returns its queue id.
 func (p *Postfix) Send(ctx context.Context, port Setting, recipient string, message []byte) (queueID string, err error) {
 	name := p.expanded["myhostname"]
-	session, err := greet(ctx, p.Address(port), name)
+	session, err := p.greet(ctx, port)
 	if err != nil {
 		return "", err
 	}
 	defer session.Close()
 	defer session.Quit()
 	if err := session.Mail("postmaster@" + name); err != nil {
-		return "", fmt.Errorf("the mail server refuses the sender: %w", err)
+		return "", failed("the sender", err)
 	}
 	if err := session.Rcpt(recipient); err != nil {
-		return "", fmt.Errorf("the mail server refuses mail for %s (%w); name one of its users with --to", recipient, err)
+		return "", fmt.Errorf("%w mail for %s (%w); name one of its users with --to", ErrRefused, recipient, err)
 	}
 	// Package smtp would drop the last answer, which has the id.
 	text := session.Text
@@ -94,7 +115,7 @@ func (p *Postfix) Send(ctx context.Context, port Setting, recipient string, mess
 		return "", err
 	}
 	if _, _, err := text.ReadResponse(354); err != nil {
-		return "", err
+		return "", failed("the message", err)
 	}
 	body := text.DotWriter()
 	_, _ = body.Write(message) // Close returns the error.
@@ -102,8 +123,11 @@ func (p *Postfix) Send(ctx context.Context, port Setting, recipient string, mess
 		return "", err
 	}
 	_, answer, err := text.ReadResponse(250)
-	if found := queuedAs.FindStringSubmatch(answer); err == nil && found != nil {
+	if err != nil {
+		return "", failed("the message", err)
+	}
+	if found := queuedAs.FindStringSubmatch(answer); found != nil {
 		return found[1], nil
 	}
-	return "", fmt.Errorf("the mail server has not queued the message: %s", answer)
+	return "", fmt.Errorf("%w to say where it has queued the message: %s", ErrRefused, answer)
 }

@@ -25,7 +25,7 @@ const maxSearchedBytes = 256 << 10
 
 // droppedFields are those that Postfix drops, unless it is told to keep them for us. A sender may have signed them,
 // so they go only after the scan.
-var droppedFields = [...]string{"Bcc", "Resent-Bcc", "Content-Length"}
+var droppedFields = [...]string{"Bcc", "Resent-Bcc", "Content-Length", "Return-Path"}
 
 // A script may write a Bcc line for each recipient. A message beyond these limits is rejected, or its readers would see whom else it went to.
 const (
@@ -58,7 +58,7 @@ type session struct {
 	incomingHeaders int // Those named like ours.
 	dropped         [len(droppedFields)]int
 	headerBytes     int
-	// blindCopies says that one of the dropped fields has an address.
+	// blindCopies says that one of the Bcc fields has an address.
 	blindCopies bool
 	// result and author are the values of our header and of From. junk says that a filter's field calls it spam.
 	result, author string
@@ -119,7 +119,7 @@ func (s *session) Header(name, value string, m protocol.Modifier) (*protocol.Res
 	for i, field := range droppedFields {
 		if strings.EqualFold(name, field) {
 			s.dropped[i]++
-			s.blindCopies = s.blindCopies || strings.Contains(value, "@")
+			s.blindCopies = s.blindCopies || strings.HasSuffix(field, "Bcc") && strings.Contains(value, "@")
 		}
 	}
 	if !keepsSpace(m) && value != "" && value[0] != '\r' && value[0] != '\n' {

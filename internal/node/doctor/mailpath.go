@@ -56,7 +56,10 @@ func checkPostfix(ctx context.Context, postfix *connect.Postfix, service string)
 	if err != nil {
 		return doubt("do that", "%v", err)
 	}
-	plan, unplanned := postfix.Plan(ports, "")
+	if err := postfix.CheckHeader(ports); err != nil {
+		return failure("do that, and reload Postfix", "%v", err)
+	}
+	plan, unplanned := postfix.Plan(ctx, service, "")
 	var lacking []string
 	if unplanned == nil {
 		lacking = lo.Map(plan.Changes, func(c connect.Change, _ int) string { return string(c.Setting) })
@@ -78,6 +81,9 @@ func checkPostfix(ctx context.Context, postfix *connect.Postfix, service string)
 			return failure(startMilter+"see that Postfix has been reloaded, and that the milter's --allow-from has this machine",
 				"mail at %s passes unchecked: the milter at %s does not answer it", port, plan.Milter)
 		}
+	}
+	if unplanned != nil {
+		return doubt("see whether a stranger's message gets a header", "mail from this machine reaches the node, but %v", unplanned)
 	}
 	if len(lacking) > 0 {
 		return doubt("tallyfold connect postfix --dry-run shows them", "mail reaches the node, but these settings are missing: %s", strings.Join(lacking, ", "))
