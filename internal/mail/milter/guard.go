@@ -7,6 +7,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -26,6 +27,7 @@ const (
 	// maxIdle is long, since a connection is silent while a slow client sends its message.
 	maxIdle     = 2 * time.Hour
 	lengthBytes = 4
+	acceptPause = 250 * time.Millisecond
 )
 
 // guard is a listener whose connections yield only packets that are safe to parse.
@@ -42,8 +44,13 @@ func newGuard(l net.Listener, log *slog.Logger) guard {
 func (g guard) Accept() (net.Conn, error) {
 	for {
 		conn, err := g.Listener.Accept()
-		if err != nil {
+		if errors.Is(err, net.ErrClosed) {
 			return nil, err
+		}
+		if err != nil { // The process or the machine is short of descriptors or memory, which passes.
+			g.log.Warn("cannot accept a connection; trying again", "error", err)
+			time.Sleep(acceptPause)
+			continue
 		}
 		if g.open.TryAcquire(1) {
 			return &guarded{Conn: conn, in: bufio.NewReader(conn), release: sync.OnceFunc(func() { g.open.Release(1) })}, nil
