@@ -88,12 +88,15 @@ func (m member) timeOf(epoch uint64) string {
 	return m.folder.Genesis.StartOf(epoch).UTC().Format(time.RFC3339)
 }
 
+// epochsAfterLeaving is how long a peer that has left still holds others' reports.
+const epochsAfterLeaving = 3
+
 func newLeave() *cobra.Command {
 	cmd := &cobra.Command{Use: "leave", Short: "Leave the network", Long: "Leave takes this peer off the roster. Coming back takes a new invitation.", Args: cobra.NoArgs}
 	return forMember(cmd, func(m member, _ []string) error {
 		r, err := m.ask(change.Change{Kind: change.Leave}, func(line roster.Member) bool { return line == roster.Member{} })
 		if err == nil {
-			fmt.Fprintf(m.OutOrStdout(), "Peer %d leaves in %s. It holds others' reports, so keep it running until %s. Then destroy its key.\n", m.ID, describeStart(m.folder, r), m.timeOf(r.FromEpoch+3))
+			fmt.Fprintf(m.OutOrStdout(), "Peer %d leaves in %s. It holds others' reports, so keep it running until %s. Then destroy its key, and go on with `tallyfold setup --alone`.\n", m.ID, describeStart(m.folder, r), m.timeOf(r.FromEpoch+epochsAfterLeaving))
 		}
 		return err
 	})

@@ -49,7 +49,7 @@ and mail that its users, traps or operator report. Nothing leaves the site.
 With the package and sudo, it starts both as systemd services, and returns. Anywhere else it runs
 both in the foreground, until SIGINT or SIGTERM. It can be given again at any time, and keeps what the node has learnt.
 
-So does joining a network later: give "tallyfold join" or "follow" the same --dir.`,
+So does joining a network later: give "tallyfold join" or "follow" the same --dir. After "tallyfold leave", give this again.`,
 		Example: "  sudo tallyfold setup --alone\n  sudo tallyfold setup --alone --hosts 10.0.0.0/29",
 		Args:    cobra.NoArgs,
 	}
@@ -85,7 +85,7 @@ func (o setupOptions) run(ctx context.Context, out io.Writer, log *slog.Logger) 
 	fmt.Fprintf(out, "The node's folder is %s.\n", o.dir)
 	packaged := hasServices() && filepath.Clean(o.dir) == packagedDir
 	if packaged {
-		if err := o.writeMilterDefaults(milterDefaults); err != nil {
+		if o.listen, err = o.writeMilterDefaults(milterDefaults); err != nil {
 			return err
 		}
 	}
@@ -137,7 +137,39 @@ func (o setupOptions) checkPorts() error {
 	return nil
 }
 
-// writeFolder keeps the settings of a node that is alone already.
+// checkHasLeft lets a node go on alone once its network needs it no more.
+func checkHasLeft(dir string, config home.Config) error {
+	const inNetwork = "%s is a member's or a follower's folder, and that node scores by this site's own evidence too; to go on alone, first %s"
+	if config.Follower {
+		lock, err := home.Lock(dir)
+		if err != nil {
+			return fmt.Errorf(inNetwork, dir, "stop it")
+		}
+		return lock.Close()
+	}
+	if !home.HasKey(dir) {
+		return nil
+	}
+	keys, err := home.ReadKeys(dir)
+	if err != nil {
+		return err
+	}
+	g, chain, err := home.ReadChain(dir)
+	if err != nil { // It may be a founder's.
+		return fmt.Errorf(inNetwork, dir, "destroy its key")
+	}
+	for _, r := range slices.Backward(chain.Versions()) {
+		if _, enrolled := findAny(r, keys); enrolled {
+			return fmt.Errorf(inNetwork, dir, "give `tallyfold leave`, and wait for the time that it prints")
+		}
+		if time.Now().After(g.StartOf(r.FromEpoch + epochsAfterLeaving)) {
+			break
+		}
+	}
+	return nil
+}
+
+// writeFolder keeps the settings of a node that is there already.
 func (o setupOptions) writeFolder() (home.Config, error) {
 	config, err := home.ReadConfig(o.dir)
 	switch {
@@ -148,11 +180,13 @@ func (o setupOptions) writeFolder() (home.Config, error) {
 	case err != nil:
 		return config, err
 	case !config.Alone:
-		return config, fmt.Errorf("%s is a member's or a follower's folder, and that node scores by this site's own evidence too; for another, name a new folder with --dir", o.dir)
+		if err := checkHasLeft(o.dir, config); err != nil {
+			return config, err
+		}
 	case o.api == "":
 		return config, nil
 	}
-	config.Alone, config.API = true, cmp.Or(o.api, home.DefaultAPI)
+	config.Alone, config.Follower, config.API = true, false, cmp.Or(o.api, config.API, home.DefaultAPI)
 	config.Local = config.Local.OrDefault()
 	if err := disk.MakeOwnDir(o.dir); err != nil {
 		return config, err
