@@ -47,6 +47,8 @@ type Plan struct {
 
 	*Postfix
 	draft files
+	// copies has the names of the cleanup services that it adds.
+	copies map[Setting]string
 	// record is to be kept beside the draft. It is nil for an undo.
 	record *record
 }
@@ -68,7 +70,7 @@ func (p *Postfix) Plan(ctx context.Context, namedPort, milter string) (*Plan, er
 	if err != nil {
 		return nil, err
 	}
-	plan := &Plan{Postfix: p, draft: maps.Clone(p.files), Milter: cmp.Or(milter, p.Milter())}
+	plan := &Plan{Postfix: p, draft: maps.Clone(p.files), copies: map[Setting]string{}, Milter: cmp.Or(milter, p.Milter())}
 	if err := cmp.Or(p.checkReading(ctx), p.checkPorts(ports), plan.nameMilter(), plan.checkForForgeries()); err != nil {
 		return nil, err
 	}
@@ -225,28 +227,36 @@ func (p *Plan) keepRequeued() error {
 	return nil
 }
 
-// giveCleanup gives a service a copy of its cleanup service, with further options. The copy has a name that is free.
+// giveCleanup gives a service a copy of its cleanup service, with further options. Those that ask for one of the same name share it.
 func (p *Plan) giveCleanup(service Setting, name string, options map[Setting]string) {
 	original := p.cleanupOf(service)
+	key := original.option(Setting(name))
+	if p.copies[key] == "" {
+		p.copies[key] = p.copyCleanup(original, name, options)
+	}
+	p.set(service.option("cleanup_service_name"), p.copies[key])
+}
+
+// copyCleanup returns the copy's name, which was free.
+func (p *Plan) copyCleanup(original Setting, name string, options map[Setting]string) string {
 	own := strings.TrimSuffix(string(original), "/unix")
 	if own != "cleanup" {
 		name = own + "-tallyfold"
 	}
-	for p.written[Setting(name+"/unix")] != "" {
+	for p.draft.valueOf(Setting(name+"/unix")) != nil {
 		name += "-tallyfold"
 	}
-	if twin := Setting(name + "/unix"); p.draft.valueOf(twin) == nil { // Ports may share one.
-		p.set(twin, name+strings.TrimPrefix(uncommented(p.draft.value(original)), own))
-		if checks, set := p.written[original.option("header_checks")]; set && options["header_checks"] != "" {
-			for s, list := range p.draft.all() {
-				if in, option, _ := s.split(); in == twin && refersTo(list, "header_checks") {
-					options[option] = replaceItems(list, referenceTo("header_checks"), uncommented(checks))
-				}
+	twin := Setting(name + "/unix")
+	p.set(twin, name+strings.TrimPrefix(uncommented(p.draft.value(original)), own))
+	if checks, set := p.written[original.option("header_checks")]; set && options["header_checks"] != "" {
+		for s, list := range p.draft.all() { // As in keepOwnChecks.
+			if in, option, _ := s.split(); in == twin && refersTo(list, "header_checks") {
+				options[option] = replaceItems(list, referenceTo("header_checks"), uncommented(checks))
 			}
 		}
-		for _, option := range slices.Sorted(maps.Keys(options)) {
-			p.set(twin.option(option), options[option])
-		}
 	}
-	p.set(service.option("cleanup_service_name"), name)
+	for _, option := range slices.Sorted(maps.Keys(options)) {
+		p.set(twin.option(option), options[option])
+	}
+	return name
 }
