@@ -29,8 +29,6 @@ const maxRecordBytes = 1 << 20
 type record struct {
 	Port    string   `json:"port,omitempty"`
 	Changes []Change `json:"changes"`
-	// Unended has the last line of each file in which that had no line end.
-	Unended map[string]string `json:"unended,omitempty"`
 }
 
 func (p *Postfix) recordPath() string { return filepath.Join(p.Dir, recordFile) }
@@ -62,11 +60,6 @@ func (p *Plan) extendRecord(namedPort string) error {
 	for _, c := range p.Changes {
 		if !utf8.ValidString(lo.FromPtr(c.Form) + lo.FromPtr(c.Now)) { // The record could not give it back.
 			return fmt.Errorf("the text for %s is not UTF-8; save %s in that", c.Setting, c.Setting.File())
-		}
-	}
-	for file := range p.files {
-		if last := p.files.lastLine(file); last != "" && p.draft.lastLine(file) == "" {
-			r.Unended = lo.Assign(r.Unended, map[string]string{file: last})
 		}
 	}
 	r.Port, r.Changes = cmp.Or(namedPort, r.Port), append(r.Changes, p.Changes...)

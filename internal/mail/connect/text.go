@@ -217,14 +217,11 @@ func (f files) add(s Setting, value string) {
 		f[file] = span{at.optionsEnd, at.optionsEnd}.replace(f[file], end+"  -o "+optionForm(name, value))
 		return
 	}
-	if f.lastLine(file) != "" {
+	if f[file] != "" && !strings.HasSuffix(f[file], "\n") { // This one stays after an undo, or postconf would join its next line to the last.
 		f[file] += end
 	}
 	f[file] += lo.Ternary(file == mainCF, strings.TrimRight(string(s)+" = "+value, " "), value) + end
 }
-
-// lastLine returns what follows the last line end.
-func (f files) lastLine(file string) string { return f[file][strings.LastIndexByte(f[file], '\n')+1:] }
 
 func optionForm(name Setting, value string) string {
 	if strings.ContainsAny(value, blanks) {

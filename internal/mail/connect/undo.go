@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/samber/lo"
 )
@@ -58,11 +57,6 @@ func (f files) undo(r record) (err error) {
 			err = f.removeService(c)
 		default:
 			err = f.undoChange(c)
-		}
-	}
-	for file, last := range r.Unended {
-		if end := f.lineEnd(file); strings.HasSuffix(f[file], last+end) {
-			f[file] = strings.TrimSuffix(f[file], end)
 		}
 	}
 	return err
