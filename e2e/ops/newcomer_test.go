@@ -17,6 +17,8 @@ func checkNewcomer(t *testing.T, dist string) {
 	const afterwards = `
 		until grep -s -A 9 '^X-Tallyfold: spam' /var/mail/root; do sleep 0.1; [ $SECONDS -lt 100 ]; done
 		sudo tallyfold setup --alone
+		tallyfold why /usr/share/doc/tallyfold/contrib/sample/phish.eml && exit 1
+		sudo adduser nobody tallyfold; sleep 2
 		tallyfold allow spoofable-sender helpdesk@sample.invalid
 		tallyfold send /usr/share/doc/tallyfold/contrib/sample/phish.eml && exit 1
 		sudo tallyfold connect rspamd
@@ -34,7 +36,7 @@ func checkNewcomer(t *testing.T, dist string) {
 	for _, want := range []string{
 		`Postfix reaches the milter`, `Score: +4, as spam`, `X-Tallyfold: spam; score=4; evidence=local`, `Rspamd has scored a test message`,
 		`ok +postfix`, `ok +rspamd`, `FAIL +postfix .*passes unchecked`, `FAIL +rspamd .*does not use the milter`,
-		`keeps none of mail that is allowed`, `Keeping /var/lib/tallyfold/node,`, `Keeping /var/lib/tallyfold/authority,`, `Keeping /var/lib/tallyfold-milter,`,
+		`the user nobody may not`, `keeps none of mail that is allowed`, `Keeping /var/lib/tallyfold/node,`, `Keeping /var/lib/tallyfold/authority,`, `Keeping /var/lib/tallyfold-milter,`,
 	} {
 		if !regexp.MustCompile(want).MatchString(output) {
 			t.Errorf("want %q", want)

@@ -123,7 +123,7 @@ func (o milterOptions) run(ctx context.Context, log *slog.Logger) error {
 		return err
 	}
 	o.config.Scanner, o.config.Log = scanner, log
-	mailServers, err := o.listenForMilter()
+	mailServers, err := o.listenForMilter(log)
 	if err != nil {
 		return err
 	}
@@ -165,11 +165,11 @@ func (o milterOptions) run(ctx context.Context, log *slog.Logger) error {
 	return serving.Wait()
 }
 
-func (o milterOptions) listenForMilter() (net.Listener, error) {
+func (o milterOptions) listenForMilter(log *slog.Logger) (net.Listener, error) {
 	path, unix := strings.CutPrefix(o.listen, "unix:")
 	if !unix && !filepath.IsAbs(path) {
-		l, _, err := listenFor("--listen", o.listen, o.allowFrom)
-		return l, err
+		l, admitted, err := listenFor("--listen", o.listen, o.allowFrom)
+		return admitted.ForMail(l, log), err
 	}
 	l, err := milter.ListenUnix(path)
 	if err != nil {

@@ -46,7 +46,7 @@ a fingerprint, and then withdraws every report that has it. A network keeps what
 
 When a mail server delivers to it, as $RECIPIENT shows, standard input is one message for a trap, and the code is never 1.`,
 		Example: `  tallyfold report --spam --dir node offer.eml
-  tallyfold report --spam --scan 127.0.0.1:7403 ~/Maildir/.Junk/cur/*
+  find ~/Maildir/.Junk/{cur,new} -type f -exec tallyfold report --spam --user $USER --scan 127.0.0.1:7403 {} +
   tallyfold report --undo newsletter.eml`,
 	}
 	apiFlag(cmd, &o.api)
@@ -135,7 +135,7 @@ func notTaken(m mailbox.Message, err error) error {
 		return nil
 	case answered && refusal.Code == http.StatusBadRequest:
 		return fmt.Errorf("%s: %s", m.Name, refusal.Message)
-	case answered && refusal.Code == http.StatusConflict:
+	case answered && (refusal.Code == http.StatusConflict || refusal.Code == http.StatusForbidden):
 		return untilMended{fmt.Errorf("%s: %s", m.Name, refusal.Message)}
 	}
 	return fmt.Errorf("%s: %w; %w", m.Name, err, program.ErrTemporary)
@@ -155,7 +155,7 @@ func eachMessage(in io.Reader, files []string, visit func(mailbox.Message) error
 		if info, err := os.Stat(file); err != nil {
 			return err
 		} else if info.IsDir() {
-			return fmt.Errorf("%s is a folder, and may hold wanted mail too; name the messages, as in .Junk/cur/*", file)
+			return fmt.Errorf("%s is a folder, and may hold wanted mail too; name the messages, as in .Junk/cur/* and .Junk/new/*", file)
 		}
 	}
 	for _, file := range files {

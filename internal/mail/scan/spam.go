@@ -20,6 +20,7 @@ import (
 	"tallyfold.org/tallyfold/internal/mail/keyset"
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
 	"tallyfold.org/tallyfold/internal/mail/stock"
+	"tallyfold.org/tallyfold/internal/node/access"
 )
 
 // A report waits for the node's rate and its disk for up to spamPatience.
@@ -162,16 +163,27 @@ func (s *Scanner) sendSpam(ctx context.Context, report client.SpamReport) (clien
 const ReporterHeader = "Reporter"
 
 // reporterOf takes a request that names none for a filter's if it has an envelope, and otherwise for a user's.
-func reporterOf(h http.Header) client.Reporter {
-	by, user, _ := strings.Cut(h.Get(ReporterHeader), " ")
-	if by == "" && h.Values("Client-IP") != nil {
+func reporterOf(r *http.Request, log *slog.Logger) (client.Reporter, error) {
+	by, user, _ := strings.Cut(r.Header.Get(ReporterHeader), " ")
+	if by == "" && r.Header.Values("Client-IP") != nil {
 		by = client.ByFilter
 	}
-	return client.Reporter{By: by, User: user}
+	reporter, err := access.AccountOf(r).Vouch(client.Reporter{By: by, User: user})
+	if err != nil {
+		return reporter, &client.Error{Code: http.StatusForbidden, Message: err.Error()}
+	}
+	if user != "" && user != reporter.User {
+		log.Warn("an account speaks only for itself; if it holds many users' mail, add it to the group "+access.OperatorsGroup, "account", reporter.User, "named", user)
+	}
+	return reporter, nil
 }
 
 func (s *Scanner) takeSpam(w http.ResponseWriter, r *http.Request, log *slog.Logger) {
-	line, err := s.reportSpam(context.WithoutCancel(r.Context()), r.Body, reporterOf(r.Header), r.Header) // A filter need not wait for the answer.
+	var line string
+	by, err := reporterOf(r, log)
+	if err == nil {
+		line, err = s.reportSpam(context.WithoutCancel(r.Context()), r.Body, by, r.Header) // A filter need not wait for the answer.
+	}
 	tellOutcome(w, log, "spam report", line, err)
 }
 

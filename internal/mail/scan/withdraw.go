@@ -48,6 +48,10 @@ func Withdrawn(ended []client.LocalReport) string {
 }
 
 func (s *Scanner) takeWithdrawal(w http.ResponseWriter, r *http.Request, log *slog.Logger) {
-	line, err := s.Withdraw(context.WithoutCancel(r.Context()), r.Body, reporterOf(r.Header))
+	var line string
+	by, err := reporterOf(r, log)
+	if err == nil {
+		line, err = s.Withdraw(context.WithoutCancel(r.Context()), r.Body, by)
+	}
 	tellOutcome(w, log, "withdrawal", line, err)
 }

@@ -2,13 +2,14 @@
 //
 // Promise: a port that other machines can reach serves only those that the
 // operator has named, by network or by giving them a token. Loopback is on
-// the list of a port without a token, since whoever can use it is on the machine already.
+// the list of a port without a token, but what a client there may do depends on its [Account].
 //
 // Links between peers are not its concern: the roster's keys guard those.
 package access
 
 import (
 	"fmt"
+	"log/slog"
 	"net"
 	"net/netip"
 	"slices"
@@ -63,6 +64,31 @@ func (l listener) Accept() (net.Conn, error) {
 		if from, ok := conn.RemoteAddr().(*net.TCPAddr); !ok || l.allowed.Admits(from.AddrPort().Addr()) {
 			return conn, nil
 		}
+		conn.Close()
+	}
+}
+
+// ForMail closes, besides, each connection of a user whose mail may not count.
+func (n Networks) ForMail(l net.Listener, log *slog.Logger) net.Listener {
+	return mailListener{l, n, log}
+}
+
+type mailListener struct {
+	net.Listener
+	allowed Networks
+	log     *slog.Logger
+}
+
+func (l mailListener) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if err = l.allowed.accountAt(conn).MayCount(); err == nil {
+			return conn, nil
+		}
+		l.log.Warn("refusing a connection", "error", err)
 		conn.Close()
 	}
 }

@@ -39,7 +39,14 @@ func (g Gate) Serve(server *http.Server, l net.Listener, places int) error {
 	h := &hall{free: make(chan struct{}, 1), places: places, lobbyPlaces: Places(maxStrangers, 8), visitors: map[net.Conn]*visitor{}, familiar: map[netip.Addr]bool{}, crowds: map[netip.Addr]int{}}
 	next := server.Handler
 	server.Handler = g.Wrap(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !h.seat(r.Context(), r.Context().Value(visitorKey{}).(*visitor)) {
+		v := r.Context().Value(visitorKey{}).(*visitor)
+		if v.account == nil { // Before any wait, in which the client may leave.
+			v.account = new(g.Allowed.accountAt(v.conn))
+		}
+		if g.Token != "" && g.shownToken(r) {
+			r = r.WithContext(context.WithValue(r.Context(), tokenKey{}, true))
+		}
+		if !h.seat(r.Context(), v) {
 			panic(http.ErrAbortHandler) // To return would answer 200.
 		}
 		next.ServeHTTP(w, r)
@@ -74,9 +81,23 @@ type visitor struct {
 	cancel context.CancelFunc
 	in     *list.List // nil once it has left
 	at     *list.Element
+	// account is set by its first request.
+	account *Account
 }
 
-type visitorKey struct{}
+type (
+	visitorKey struct{}
+	tokenKey   struct{}
+)
+
+// AccountOf returns who has made a request to [Gate.Serve]. Whoever shows the token is the operator.
+func AccountOf(r *http.Request) Account {
+	v, served := r.Context().Value(visitorKey{}).(*visitor)
+	if !served || r.Context().Value(tokenKey{}) != nil {
+		return Account{}
+	}
+	return *v.account
+}
 
 func (v *visitor) move(to *list.List) {
 	if v.in != nil {

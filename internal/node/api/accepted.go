@@ -8,7 +8,7 @@ import (
 
 func acceptedRoute() route {
 	return route{
-		method: http.MethodPost, path: "/v1/mail/accepted", handle: (*server).accepted, alone: (*server).accepted,
+		method: http.MethodPost, path: "/v1/mail/accepted", handle: counting((*server).accepted), alone: counting((*server).accepted),
 		id: "accepted", summary: "Say that an aligned message was finally accepted",
 		description: "Senders are learnt only by this call. Make it once no filter can refuse the message, or call it spam.",
 		request:     client.Acceptance{}, answer: client.Standing{},

@@ -60,8 +60,8 @@ func clearingRoutes() []route {
 }
 
 func (s *server) clear(r *http.Request) (any, error) {
-	if !fromThisMachine(r) {
-		return nil, refuse(http.StatusForbidden, "a node signs only for clients on its own machine; reach it on loopback, through ssh if need be")
+	if err := checkOperator(r, "a node signs only for clients on its own machine"); err != nil {
+		return nil, err
 	}
 	var body client.ClearRequest
 	if err := readJSON(r, &body); err != nil {

@@ -7,9 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -50,7 +48,7 @@ type Local struct {
 func mailRoutes() []route {
 	private := map[int]string{http.StatusForbidden: "The client is not on the node's own machine."}
 	return []route{{
-		method: http.MethodPost, path: "/v1/mail", handle: (*server).judge, alone: (*server).judgeAlone, beforeEpoch: true,
+		method: http.MethodPost, path: "/v1/mail", handle: counting((*server).judge), alone: counting((*server).judgeAlone), beforeEpoch: true,
 		id: "judge", summary: "Report a message's keys, and ask whether it is bulk",
 		description: "This is the milter's call. It applies the known senders and the whole allow list, and waits for the disk only if the message is `kept`. " +
 			"A node with no epoch takes the keys, and answers 503. Domains, the author and the list's name are given in lower case.",
@@ -77,22 +75,6 @@ func mailRoutes() []route {
 }
 
 type handler = func(*server, *http.Request) (any, error)
-
-// onThisMachine keeps senders and subjects from the clients elsewhere that may use the rest, such as Prometheus.
-func onThisMachine(handle handler) handler {
-	return func(s *server, r *http.Request) (any, error) {
-		if !fromThisMachine(r) {
-			return nil, refuse(http.StatusForbidden, "senders and subjects are shown only on the node's own machine; reach it on loopback, through ssh if need be")
-		}
-		return handle(s, r)
-	}
-}
-
-func fromThisMachine(r *http.Request) bool {
-	from, _ := netip.ParseAddrPort(r.RemoteAddr)
-	to, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr) // An API on one other address has no loopback.
-	return from.Addr().Unmap().IsLoopback() || to != nil && to.AddrPort().Addr().Unmap() == from.Addr().Unmap()
-}
 
 func (s *server) judge(r *http.Request) (any, error) {
 	m, err := readMessage(r)

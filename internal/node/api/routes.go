@@ -53,7 +53,7 @@ var (
 
 func routes() []route {
 	return slices.Concat([]route{{
-		method: http.MethodPost, path: "/v1/observations", handle: (*server).observe, waits: maxWaitSaved, beforeEpoch: true,
+		method: http.MethodPost, path: "/v1/observations", handle: counting((*server).observe), waits: maxWaitSaved, beforeEpoch: true,
 		id: "observe", summary: "Tell the node of messages delivered to it",
 		description: "A bad observation gets an error of its own and does not fail the batch. A stale node takes observations. So does one with no epoch, though it answers 503. " +
 			"After any failure the whole batch can be sent again: an item counts once for each holder.",

@@ -3,6 +3,7 @@ package api
 // This file has the calls about the site's own evidence.
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -46,7 +47,7 @@ func (s *server) withdraw(r *http.Request) (any, error) {
 		return nil, err
 	}
 	key, err := checkWithdrawal(w)
-	if err != nil {
+	if err := cmp.Or(err, vouch(r, &w.Reporter)); err != nil {
 		return nil, err
 	}
 	done := client.Withdrawn{Standing: s.standing()}

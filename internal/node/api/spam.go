@@ -29,7 +29,7 @@ func (s *server) reportSpam(r *http.Request) (any, error) {
 	if err := readJSON(r, &report); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(checkMessage(report.Message), checkReporter(report.Reporter), checkDigests(report.Digests)); err != nil {
+	if err := cmp.Or(checkMessage(report.Message), checkReporter(report.Reporter), checkDigests(report.Digests), vouch(r, &report.Reporter)); err != nil {
 		return nil, err
 	}
 	if report.OtherForm != nil {

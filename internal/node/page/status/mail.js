@@ -38,7 +38,7 @@ async function search() {
   if (shownAs === path + asOf) return;
   const answer = await call(path).catch(() => null);
   if (path !== wanted()) return; // More has been typed.
-  if (answer?.code === 403) return say($("no-marks"), "Senders and subjects are shown only on the node's own machine.");
+  if (answer?.code === 403) return say($("no-marks"), "Senders and subjects are shown only on the node's own machine, to root and the group tallyfold.");
   if (answer?.code !== 200) return say($("no-marks"), `The search has failed: ${answer?.body.error ?? "the node is not answering"}.`);
   shownAs = path + asOf;
   showMarks(answer.body);
