@@ -237,8 +237,8 @@ func (f files) put(at field, value string) {
 	switch _, name, isOption := at.setting.split(); {
 	case isOption && f[file][word.from] != '{':
 		f[file] = word.replace(f[file], lo.Ternary(word == at.form, " ", "")+optionForm(name, value))
-	case file == mainCF && at.form.from == at.form.to && value != "":
-		f[file] = at.form.replace(f[file], " "+value)
+	case file == mainCF && (at.form.of(f[file]) == "" || value == "") && !strings.Contains(at.form.of(f[file]), "\n"):
+		f[file] = at.form.replace(f[file], lo.Ternary(value == "", "", " "+value))
 	default:
 		f[file] = at.value.replace(f[file], value)
 	}
