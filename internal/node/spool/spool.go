@@ -17,6 +17,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/samber/lo"
+
 	"tallyfold.org/tallyfold/internal/chime"
 	"tallyfold.org/tallyfold/internal/node/disk"
 )
@@ -49,6 +51,8 @@ type Part struct {
 	Number  uint64
 	Bytes   int64
 	written time.Time
+	// unwritten follows those bytes, and the disk has failed to take it.
+	unwritten string
 }
 
 // New returns the spool in dir, which is made when it is needed.
@@ -75,7 +79,9 @@ func (s *Spool) Run(ctx context.Context, log *slog.Logger) {
 		case <-chime.Next(flushEvery):
 		case <-ctx.Done():
 		}
+		s.writing.Lock()
 		err := s.flush()
+		s.writing.Unlock()
 		if err != nil && !failing {
 			log.Warn("what `tallyfold watch`, `why` or `export` would tell is not being kept; free some space", "error", err)
 		}
@@ -83,23 +89,40 @@ func (s *Spool) Run(ctx context.Context, log *slog.Logger) {
 	}
 }
 
-// Parts writes all that was appended, and returns the parts from a number on, oldest first.
+// Parts returns those from a number on, oldest first. They have all that was appended, even if the disk is full.
 func (s *Spool) Parts(from uint64) ([]Part, error) {
 	if s == nil {
 		return nil, nil
 	}
-	if err := s.flush(); err != nil {
-		return nil, err
-	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	failed := s.flush()
 	parts, err := s.list()
+	if failed != nil {
+		parts = s.withPending(parts)
+	}
 	return slices.DeleteFunc(parts, func(p Part) bool { return p.Number < from }), err
+}
+
+// withPending gives the lines that wait to the part that will get them.
+func (s *Spool) withPending(parts []Part) []Part {
+	if last := lo.LastOrEmpty(parts); last.Number == 0 || last.Number != s.open.Number {
+		parts = append(parts, Part{Number: max(last.Number+1, s.open.Number)})
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	parts[len(parts)-1].unwritten = string(s.pending)
+	return parts
 }
 
 // Read returns a part's lines, with their ends. One that has been deleted meanwhile has none.
 func (s *Spool) Read(p Part) ([]byte, error) {
 	lines, err := disk.Read(s.path(p), partBytes+maxPendingBytes)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		err = nil
+	}
+	if p.unwritten != "" { // The file may have got those lines since.
+		return append(wholeLines(lines[:min(int64(len(lines)), p.Bytes)]), p.unwritten...), err
 	}
 	return wholeLines(lines), err
 }
@@ -116,15 +139,14 @@ func (s *Spool) list() (parts []Part, err error) {
 	for _, entry := range entries {
 		number, foreign := strconv.ParseUint(entry.Name(), 10, 64)
 		if info, gone := entry.Info(); foreign == nil && gone == nil {
-			parts = append(parts, Part{number, info.Size(), info.ModTime()})
+			parts = append(parts, Part{Number: number, Bytes: info.Size(), written: info.ModTime()})
 		}
 	}
 	return parts, err
 }
 
+// flush needs the lock for writing.
 func (s *Spool) flush() error {
-	s.writing.Lock()
-	defer s.writing.Unlock()
 	if s.open.Number == 0 || s.open.Bytes >= partBytes || time.Since(s.begun) >= partAge {
 		if err := s.begin(); err != nil {
 			return err

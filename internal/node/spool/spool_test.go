@@ -60,3 +60,22 @@ func TestLinesWaitWhileTheDiskFails(t *testing.T) {
 		t.Errorf("it has %q", contents(s))
 	}
 }
+
+func TestAllIsReadWhileNothingCanBeWritten(t *testing.T) {
+	s := New(t.TempDir(), 1<<20, time.Hour)
+	s.Append([]byte("one"))
+	contents(s)
+	s = New(s.dir, 1<<20, time.Hour)
+	blocked := s.path(Part{Number: 2})
+	contents(s)
+	if err := os.Symlink("missing/file", blocked); err != nil {
+		t.Fatal(err)
+	}
+	s.Append([]byte("two"))
+	if got := contents(s); got != "one\ntwo\n" {
+		t.Errorf("it has %q", got)
+	}
+	if os.Remove(blocked); contents(s) != "one\ntwo\n" {
+		t.Errorf("once mended, it has %q", contents(s))
+	}
+}
