@@ -3,10 +3,12 @@ package judge
 // This file scores mail by the site's own evidence, and adds to that. The same rules apply as to a network's.
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -51,37 +53,37 @@ type siteView struct {
 	now      time.Time
 }
 
+func (j *Judge) siteView(n Network, now time.Time) Network {
+	if j.Site == nil {
+		return Alone{}
+	}
+	return siteView{evidence: j.Site, network: n, now: now}
+}
+
 func (s siteView) LookUp(_ string, key []byte) client.Verdict {
 	v := s.evidence.Verdict(key, s.now)
 	if v.Status != client.NotPopular || v.Remembered != nil {
-		v.Cleared = s.network.LookUp(s.network.Schemes()[0], key).Cleared
+		v.Cleared = lastCleared(s.network, key, s.network.LookUp(s.network.Schemes()[0], key))
 	}
 	return v
 }
 
-func (s siteView) ClearedBy(key []byte, fit func([]string) bool) bool {
-	return s.network.ClearedBy(key, fit)
-}
-
-// weigh returns the network's finding, unless the site's own scores more. That has no count, so it never has mail refused.
-func (j *Judge) weigh(n Network, plan Plan, spam SpamPlan, named bool, now time.Time) (f client.Finding) {
-	n.Read(func() { f = find(n, plan, spam, named) })
-	if j.Site == nil || f.Status == client.Cleared {
-		return f
-	}
-	if own := find(siteView{evidence: j.Site, network: n, now: now}, plan, spam, named); own.Score > f.Score {
-		own.Local = true
-		return own
+// sightedHere returns what the site's count of recipients says of a message. A post to a list has many too,
+// so that is only a hint until somebody has reported the message.
+func sightedHere(site Network, s suit) client.Finding {
+	f := s.plan.lookUp(site, s.Named)
+	if f.Score > relatedScore && gravestOf(site, s.spam.marks()).Score == 0 {
+		f.Status, f.Score = client.Related, relatedScore
 	}
 	return f
 }
 
 // countCopy takes each Message-ID for another recipient, if a filter names none.
 func (j *Judge) countCopy(m client.Message, keys []client.Key, now time.Time) {
-	if j.Site == nil {
+	if j.Site == nil || m.Outgoing {
 		return
 	}
-	recipients := m.Recipients
+	recipients := lo.CoalesceSliceOrEmpty(m.Readers, m.Recipients)
 	if len(recipients) == 0 {
 		recipients = []string{hex.EncodeToString([]byte(m.MessageID))}
 	}
@@ -112,6 +114,10 @@ func nameOf(m client.Message) []byte {
 	if own := SpamPlanFor(m, false, new(stock.Stock)).Own; len(own) > 0 {
 		return own[0]
 	}
+	return nameByHeader(m)
+}
+
+func nameByHeader(m client.Message) []byte {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", m.From, m.Subject, m.MessageID))
 	return sum[:fingerprint.Size]
 }
@@ -122,13 +128,21 @@ func filledIn(r client.Reporter) client.Reporter {
 	return r
 }
 
-// Withdraw ends the reports of a message, or if there is none, all that have a key. Only the operator can end another's.
+// Withdraw ends the reports of a message, and those of other copies that mark it. If there is none, it ends all that have a key.
+// Only the operator can end another's.
 func (j *Judge) Withdraw(by client.Reporter, m *client.Message, key []byte, now time.Time) ([]client.LocalReport, error) {
-	if m != nil {
-		key = nameOf(*m)
+	theirs := func(r client.LocalReport) bool { return by.By == client.ByOperator || r.Reporter == filledIn(by) }
+	if m == nil {
+		return j.Site.Reports.Withdraw(key, theirs, now)
 	}
-	return j.Site.Reports.Withdraw(key, func(r client.LocalReport) bool {
-		meant := m == nil || r.Message == hex.EncodeToString(key)
-		return meant && (by.By == client.ByOperator || r.Reporter == filledIn(by))
-	}, now)
+	marks, ended := j.suitFor(*m, now).spam.marks(), []client.LocalReport{}
+	var err error
+	for _, key := range append([][]byte{nameOf(*m), nameByHeader(*m)}, marks...) { // It may have had no whole when it was reported.
+		marksIt := slices.ContainsFunc(marks, func(mark []byte) bool { return bytes.Equal(mark, key) })
+		more, failed := j.Site.Reports.Withdraw(key, func(r client.LocalReport) bool {
+			return theirs(r) && (marksIt || r.Message == hex.EncodeToString(key))
+		}, now)
+		ended, err = append(ended, more...), cmp.Or(err, failed)
+	}
+	return ended, err
 }

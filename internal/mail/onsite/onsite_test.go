@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 var start = time.Date(2027, 1, 4, 9, 0, 0, 0, time.UTC)
@@ -190,5 +191,61 @@ func TestAFloodOfOtherMailIsBoundedAndUnlistsNothing(t *testing.T) {
 func TestAClockAtZeroListsNothing(t *testing.T) {
 	if got := statuses(open(t, filepath.Join(t.TempDir(), ReportsFile)), time.Unix(60, 0)); got != "- - -" {
 		t.Error(got)
+	}
+}
+
+func TestWhatWasBulkByALowerThresholdIsCountedOn(t *testing.T) {
+	dir, keys := t.TempDir(), []client.Key{{Fingerprint: []byte("key")}}
+	restart := func(e *Evidence, needed int) *Evidence {
+		must(t, e.Counts.Save(filepath.Join(dir, CountsFile)))
+		e, err := Open(filepath.Join(dir, ReportsFile), Rules{Recipients: needed})
+		must(t, errors.Join(err, e.Counts.Load(filepath.Join(dir, CountsFile))))
+		return e
+	}
+	e := open(t, filepath.Join(dir, ReportsFile))
+	e.Counts.Add(keys, []string{"a", "b", "c"}, start)
+	e = restart(e, 4)
+	if said := e.Describe([]byte("key"), start).Recipients; said != 0 || e.Verdict([]byte("key"), start).Status != client.NotPopular {
+		t.Errorf("three have had it, and it says %d", said)
+	}
+	e.Counts.Add(keys, []string{"d"}, start)
+	if said := restart(e, 4).Describe([]byte("key"), start).Recipients; said != 4 {
+		t.Errorf("four have had it, and it says %d", said)
+	}
+}
+
+func TestAPersonsReportIsKeptOrRefusedAndNeverDropped(t *testing.T) {
+	path, now := filepath.Join(t.TempDir(), ReportsFile), start.Add(time.Hour)
+	var lines []*Report
+	for i := range maxPersonal - 1 {
+		r := report("user:ada", fmt.Sprint("junk", i), start)
+		r.Keys = r.Keys[:1]
+		lines = append(lines, &r)
+	}
+	must(t, os.WriteFile(path, encode(lines), 0o600))
+	e := open(t, path)
+	must(t, errors.Join(e.Reports.Add(report("trap", "a", now)), e.Reports.Add(report("user:ada", "last", now))))
+	if err := e.Reports.Add(report("user:ada", "beyond", now)); !errors.Is(err, ErrFull) {
+		t.Errorf("one too many gives %v", err)
+	}
+	if kept := len(open(t, path).Reports.all); kept != maxPersonal+1 {
+		t.Errorf("%d are kept", kept)
+	}
+	must(t, e.Reports.Add(report("user:ada", "beyond", start.Add(ReportLife))))
+}
+
+func TestATrapsReportScoresForAMonthWhateverFollows(t *testing.T) {
+	if knownbug.Open(t, "K313", `it has given way`) {
+		return
+	}
+	path, lines := filepath.Join(t.TempDir(), ReportsFile), []*Report{new(report("trap", "a", start))}
+	for i := range maxReports * 5 / 4 {
+		lines = append(lines, new(report("trap", fmt.Sprint("junk", i), start.Add(time.Second))))
+	}
+	must(t, os.WriteFile(path, encode(lines), 0o600))
+	e, now := open(t, path), start.Add(time.Hour)
+	must(t, e.Reports.Add(report("trap", "last", now)))
+	if e.Verdict([]byte("a"), now).Status != client.Popular {
+		t.Error("it has given way")
 	}
 }
