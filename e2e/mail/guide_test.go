@@ -139,7 +139,7 @@ func keepingBcc(o relayOptions) relayOptions {
 
 func TestByTheGuideAKnownSenderMaySignItsBcc(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "M69", "a signed Bcc costs the signature") {
+	if knownbug.Open(t, "M69", "a signed Bcc costs the signature", shownLogs) {
 		return
 	}
 	n, choir := start(t, "claim"), newOpendkim(t, "choir.example")

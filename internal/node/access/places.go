@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // maxStrangers bounds the connections to an HTTP port that have yet to be admitted. Each can hold a request's headers.
@@ -18,6 +19,9 @@ const crowdingShare = 16
 
 // maxFamiliar bounds the addresses that are known to have been admitted. When it is reached, all are forgotten.
 const maxFamiliar = 4096
+
+// firstRequest is how long a new connection keeps its place from a client that waits, though it has asked nothing.
+const firstRequest = time.Second
 
 // Places returns how many connections of one kind to hold: most, or fewer if that is over one
 // of so many equal parts of the process's descriptors. The rest are for its files and its links.
@@ -31,7 +35,7 @@ func Places(most, parts int) int {
 
 // Serve puts the gate before a server's handler, and serves as [http.Server.Serve] does.
 //
-// Admitted clients have so many places. When all are taken, one that is between requests gives way, or else the newcomer waits.
+// Admitted clients have so many places. When all are taken, one that is between requests gives way, or one that is late with its first, or else the newcomer waits.
 // Any other connection is in a lobby, where the oldest gives way, or the oldest of an address that crowds it.
 // So a stranger can take neither a client's place nor the process's descriptors.
 // Connections from addresses that have been admitted before wait apart, in half of the lobby at least, where no flood from elsewhere turns them out.
@@ -53,7 +57,7 @@ func (g Gate) Serve(server *http.Server, l net.Listener, places int) error {
 	}))
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		from, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
-		v := &visitor{conn: conn, from: from.Addr()}
+		v := &visitor{conn: conn, from: from.Addr(), came: time.Now()}
 		ctx, v.cancel = context.WithCancel(ctx)
 		h.enter(v, g.admitsAddress(v.from))
 		return context.WithValue(ctx, visitorKey{}, v)
@@ -62,7 +66,7 @@ func (g Gate) Serve(server *http.Server, l net.Listener, places int) error {
 	return server.Serve(l)
 }
 
-// A hall is a port's connections. Each is in one of its four lists, which have the oldest first.
+// A hall is a port's connections. Each is in one of its five lists, which have the oldest first.
 type hall struct {
 	places, lobbyPlaces int
 	free                chan struct{} // a place may be had
@@ -71,13 +75,14 @@ type hall struct {
 	visitors map[net.Conn]*visitor
 	familiar map[netip.Addr]bool
 	crowds   map[netip.Addr]int // the visitors from each address
-	// The lobby has strangers and the returning.
-	strangers, returning, busy, idle list.List
+	// The lobby has strangers and the returning. The silent have a place, and have yet to ask anything.
+	strangers, returning, silent, busy, idle list.List
 }
 
 type visitor struct {
 	conn   net.Conn
 	from   netip.Addr
+	came   time.Time
 	cancel context.CancelFunc
 	in     *list.List // nil once it has left
 	at     *list.Element
@@ -114,7 +119,7 @@ func (h *hall) enter(v *visitor, admitted bool) {
 	h.visitors[v.conn] = v
 	h.crowds[v.from]++
 	if admitted && h.makeRoom() {
-		v.move(&h.busy)
+		v.move(&h.silent)
 		return
 	}
 	if h.familiar[v.from] {
@@ -137,7 +142,7 @@ func (h *hall) firstToGo(waiting *list.List) *visitor {
 			return v
 		}
 	}
-	return waiting.Front().Value.(*visitor)
+	return oldest(waiting)
 }
 
 // seat waits for a place, and returns false if the connection has ended.
@@ -149,7 +154,7 @@ func (h *hall) seat(ctx context.Context, v *visitor) bool {
 		}
 		h.familiar[v.from] = true
 		left := v.in == nil
-		seated := !left && (v.in == &h.busy || v.in == &h.idle || h.makeRoom())
+		seated := !left && (v.in == &h.silent || v.in == &h.busy || v.in == &h.idle || h.makeRoom())
 		if seated {
 			v.move(&h.busy)
 		}
@@ -162,6 +167,7 @@ func (h *hall) seat(ctx context.Context, v *visitor) bool {
 		}
 		select {
 		case <-h.free:
+		case <-time.After(firstRequest):
 		case <-ctx.Done():
 			return false
 		}
@@ -169,11 +175,19 @@ func (h *hall) seat(ctx context.Context, v *visitor) bool {
 }
 
 func (h *hall) makeRoom() bool {
-	if h.busy.Len()+h.idle.Len() >= h.places && h.idle.Len() > 0 {
-		h.dismiss(h.idle.Front().Value.(*visitor))
+	switch {
+	case h.silent.Len()+h.busy.Len()+h.idle.Len() < h.places:
+	case h.silent.Len() > 0 && time.Since(oldest(&h.silent).came) >= firstRequest:
+		h.dismiss(oldest(&h.silent))
+	case h.idle.Len() > 0:
+		h.dismiss(oldest(&h.idle))
+	default:
+		return false
 	}
-	return h.busy.Len()+h.idle.Len() < h.places
+	return true
 }
+
+func oldest(l *list.List) *visitor { return l.Front().Value.(*visitor) }
 
 func (h *hall) dismiss(v *visitor) {
 	v.move(nil)
@@ -190,7 +204,7 @@ func (h *hall) note(conn net.Conn, state http.ConnState) {
 	defer h.mu.Unlock()
 	switch v := h.visitors[conn]; {
 	case v == nil:
-	case state == http.StateActive && v.in == &h.idle:
+	case state == http.StateActive && (v.in == &h.idle || v.in == &h.silent):
 		v.move(&h.busy)
 	case state == http.StateIdle && v.in == &h.busy:
 		v.move(&h.idle)

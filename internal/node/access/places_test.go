@@ -22,7 +22,9 @@ type port struct {
 	held, release chan struct{}
 }
 
-func openPort(t *testing.T) port {
+func openPort(t *testing.T) port { return openPortWith(t, Gate{Token: placesToken}) }
+
+func openPortWith(t *testing.T, gate Gate) port {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -34,7 +36,7 @@ func openPort(t *testing.T) port {
 			<-p.release
 		}
 	})}
-	go Gate{Token: placesToken}.Serve(server, l, 2)
+	go gate.Serve(server, l, 2)
 	t.Cleanup(func() { server.Close() })
 	return p
 }
@@ -137,4 +139,12 @@ func TestClientsBeyondThePlacesWaitTheirTurn(t *testing.T) {
 	for _, conn := range clients {
 		p.answered(conn)
 	}
+}
+
+func TestConnectionsThatAskNothingGiveWay(t *testing.T) {
+	p := openPortWith(t, Gate{})
+	first, second := p.dial(), p.dial()
+	p.answered(p.ask(p.dial(), "/"))
+	p.closed(first)
+	p.answered(p.ask(second, "/"))
 }
