@@ -1,0 +1,17 @@
+# Liars' seals filled the disk budget (Q303)
+
+**Fixed.** **Found by** a model that had not written the code, among seven real nodes.
+
+Two liars streamed true claims and named them in seals. The shelves grew past half and three quarters of a budget of 1 GiB, to 927 MiB. Every honest member then refused mail, and would have for a week.
+
+**Cause.** A seal's row was taken off its link's debt before its holder's share of the disk was asked. So even rows that the share refused were forgiven.
+
+**Fix.** A row is forgiven only once the share has paid for it. The same run now levels off at about half of the budget.
+
+The finder's two leads were true too, and Asks alone filled a disk in a simulation. An Ask's reports were all judged against the allowance before any was counted, and every old shelf had an allowance that no budget paid for. They now count as they are judged, and on a half-full disk a late one takes its holder's share.
+
+**Cost.** On a half-full disk, a late report that has not come by its stream waits for its holder's share before it is sealed.
+
+**Left open.** Rows within their allowances never wait for the disk. At the default plan, one liar's come to some 5 GB in a week, which is more than the least budget.
+
+**Test.** `TestSealsAndAsksTakeNoFloodPastThreeQuartersOfADisk`.
