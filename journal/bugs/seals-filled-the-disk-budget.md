@@ -10,8 +10,10 @@ Two liars streamed true claims and named them in seals. The shelves grew past ha
 
 The finder's two leads were true too, and Asks alone filled a disk in a simulation. An Ask's reports were all judged against the allowance before any was counted, and every old shelf had an allowance that no budget paid for. They now count as they are judged, and on a half-full disk a late one takes its holder's share.
 
-**Cost.** On a half-full disk, a late report that has not come by its stream waits for its holder's share before it is sealed.
+Liars could also fill a small disk within their allowances, which at the default plan come to some 5 GB a week for each. From three quarters on, allowances now shrink to what an eighth of the disk could keep of the liars' for a window.
 
-**Left open.** Rows within their allowances never wait for the disk. At the default plan, one liar's come to some 5 GB in a week, which is more than the least budget.
+**Cost.** From three quarters on, heavy honest mail is slow too, and is saved only within its holder's share. On a half-full disk, a late report that has not come by its stream waits for its holder's share before it is sealed.
 
-**Test.** `TestSealsAndAsksTakeNoFloodPastThreeQuartersOfADisk`.
+**Left open.** No allowance falls under 16 reports an epoch. With epochs of seconds and a window of thousands, that can still fill the least budget.
+
+**Tests.** `TestSealsAndAsksTakeNoFloodPastThreeQuartersOfADisk` and `TestLiarsWithinTheirAllowancesLeaveRoomForLightMail`.

@@ -71,6 +71,10 @@ func (p *Plane) allowances(t *table) (all, each int) {
 	v, length := p.seat.Rules, p.seat.EpochLength()
 	elapsed := lo.Clamp(p.now.Wall.Sub(v.Genesis.StartOf(t.epoch))+length/4, length/4, length)
 	all = int(allowanceFactor * p.seat.PlannedMail() * elapsed.Seconds())
+	if p.takes(crowded) { // The liars' allowances then fill no more than an eighth of the disk in a window.
+		_, keeps := p.spareRows()
+		all = min(all, int(keeps*elapsed.Seconds())/max(1, rules.MayLie(v.Roster.Len())))
+	}
 	each = all*rules.Keepers/v.Layout.Committees() + verifiedPlaces
 	if 2*t.busy <= v.Roster.Len() {
 		each = min(each, p.part())

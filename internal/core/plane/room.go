@@ -11,7 +11,7 @@ import (
 // What a peer does once its shelves take so many eighths of their budget.
 const (
 	tight   = 4 // floods are slowed to what the disk can keep for a window, and older shelves go
-	crowded = 6 // they wait
+	crowded = 6 // they wait, and allowances shrink to what the disk can keep
 	full    = 7 // the peer takes no mail of its own
 	spent   = 8 // it takes nothing
 )

@@ -166,3 +166,24 @@ func TestAPileOfOneItemsClaimsTakesAFewRowsOfTheIndex(t *testing.T) {
 	w.wantListed(item, 3, 4)
 	w.needTally(3, item, 4)
 }
+
+// The disks are too small for a window of the planned mail, and the liars keep within their allowances.
+func TestLiarsWithinTheirAllowancesLeaveRoomForLightMail(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, setting{}, townRules(7, 10*time.Second, withAnHour))
+	w.shelfBytes, w.liars, w.honest = 4<<20, span(5, 7), span(0, 5)
+	w.begin()
+	for range 300 {
+		for _, liar := range w.liars {
+			w.say(liar, carrying(scene.Shares, w.Period(w.epoch()), w.madeUp(liar, 50, w.wall())...), w.honest...)
+		}
+		w.run(time.Second)
+	}
+	most := int64(lo.Max(lo.Map(w.honest, func(id roster.ID, _ int) int { return w.shelved(id) })))
+	if most < w.shelfBytes/2 || most >= w.shelfBytes*7/8 {
+		t.Fatalf("a member's shelves take %d bytes, with a budget of %d", most, w.shelfBytes)
+	}
+	item := w.item(evidence.Claim)
+	w.save(item, w.honest[:4]...)
+	w.wantListed(item, w.honest[4], 4)
+}
