@@ -3,7 +3,9 @@ package prover_test
 import (
 	"math"
 	"testing"
+	"time"
 
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig/sigtest"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -28,5 +30,30 @@ func TestForgedTicketsLowerNoCount(t *testing.T) {
 	}
 	if right, got := countWith(0), countWith(holders/2); got != right || 4*right < 3*holders {
 		t.Errorf("the count of %d holders is %d, and %d with forgeries", holders, right, got)
+	}
+}
+
+// One source stamps junk in the names of a campaign's holders, who have had other campaigns before.
+func TestOneSourcesJunkTakesNoTurnFromACampaign(t *testing.T) {
+	const epoch, holders, junkInATick = 20, 8, 200
+	c, items := newCourt(t, rulestest.NewDistrustful(sigtest.Backend{}, 12), epoch), 0
+	stamp := func(source func(roster.ID) int) evidence.Item {
+		items++
+		for id := range roster.ID(holders) {
+			c.keep(c.StampBy(source(id), rulestest.Item(items), id, epoch))
+		}
+		return rulestest.Item(items)
+	}
+	for range 3 {
+		campaign := stamp(func(id roster.ID) int { return int(id) % 2 })
+		for range time.Second / params.Tick {
+			for range junkInATick {
+				stamp(func(roster.ID) int { return 2 })
+			}
+			c.run(params.Tick)
+		}
+		if c.list.Had(campaign, epoch) == 0 {
+			t.Fatalf("after %v a campaign has waited for a second", c.now.Mono)
+		}
 	}
 }
