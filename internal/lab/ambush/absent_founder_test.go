@@ -79,7 +79,7 @@ func TestLateNewcomersWithCopiedFoldersAreNoSignOfALoss(t *testing.T) {
 
 // Here a reseed begins first, and they start one by one.
 func TestNewcomersThatStartOnlyAfterAReseedAreNoSignOfALoss(t *testing.T) {
-	if knownbug.Open(t, "J102", `: 0 members sign`) {
+	if knownbug.Open(t, "J102", `^0 members sign`) {
 		return
 	}
 	w := newTown(t, 5, 10*time.Second, withAnHour)
