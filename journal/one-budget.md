@@ -12,45 +12,52 @@
 | A budget shrinks only until a tick takes 333 ms. A head passes about ten peers, so heads were 5 to 8 s old, and a juror needs one under 4.5 s | The controller settles where nothing can be listed. Its target must come from the protocol's deadlines |
 | Jurors verified 250 proofs a second, and cast next to no votes | Work is begun that cannot end |
 
+[The first draft](trials/one-budget-first-draft.md) gave each class its own rate, and braked seals while listings were late. [An attack on paper](one-budget-attacked.md) showed that catching up would starve while pulses wait for it, and that one item could let liars hold the brake. This is the second.
+
 ## Classes
 
-All of a tick's work belongs to one class. A role no longer asks whether the peer is pressed: it is handed a purse, and stops when that is empty.
+All of a tick's work belongs to one class. A role no longer asks whether the peer is pressed: it is handed a purse, and stops when that is empty. **Work takes the class of whatever waits for it.**
 
-| class | has | least share | gives way once ticks are late by |
-|---|---|--:|--:|
-| 1. heads | heartbeats, heads, updates, proposals and votes, pleas, rosters | its need, up to 30% | never |
-| 2. listings | first proofs and proofs of the bar with quiet holders: looking, offering, requests, verifying | 25% | 60 ms |
-| 3. mail | own reports, the first lane, Asks, seals and receipts, tallies | 25% | 30 ms |
-| 4. catching up | late and shared rows, recounts, late proofs, dealing, visits, cold shelves, refills, signing anew | 15% | 15 ms |
-| 5. junk | the slow lane, loud proofs, and whatever a link has been caught forging | 5% | 5 ms |
+| class | has | share |
+|---|---|--:|
+| 1. heads | heartbeats, heads, updates, pleas, rosters; the lead's proposals, and verifying and serving their proofs | outside the rate, within today's limits for each kind and link |
+| 2. listings | proving items with quiet holders: first proofs, the bar, counts that are owed, recalls, late proofs | 35% |
+| 3. mail | own reports, confirmed ones first; the first lane; Asks, seals and receipts, with the shared rows and shelves that they await; tallies | 35% |
+| 4. catching up | other late and shared rows, dealing, visits, refills, signing anew. Oldest first | 25% |
+| 5. junk | the slow lane, but for rows with earned places; loud proofs | 5% |
 
-The figures are first guesses, to be tuned at 600 nodes.
+The shares are first guesses, to be tuned at 600 nodes. What a class leaves goes to the others in this order, and one that overdraws pays in its next tick. The inbox keeps its fair queues, which bound liars within a class.
 
-**Within a peer,** `flow.Budget` runs the classes in that order. Each first gets its least share of the tick, and what is left goes to them in the same order. A class that overdraws pays in its next tick. Within a class senders take turns, as now, and catching up goes oldest first.
+A lying third may have two thirds of the first lane within their allowances, and in the collapse most junk was proved as ordinary mail. So while class 2 or 3 has work left over, holders take turns in it, and allowances shrink towards the median holder's. Pricing a proof is charged to the link that brought it. Suspicion moves no link to a lower class.
 
-**Between peers,** shares are not enough, and this is where we depart from the first plan. A machine's scheduler gives each node the same, so it cuts the busiest first, and those are the jurors. Their listings would starve while 500 other nodes spent their unused shares on mail and junk.
-So each class has its own rate, beyond its least share. It is cut by a quarter in each half second in which ticks are later than the class's mark, and otherwise grows by a step. All nodes on a machine see the same lateness, so junk and catching up yield everywhere before any juror's listings do. A node with its own core sees only its own work, and nothing changes for it.
+## One rate
 
-The tick's length is the sum of those rates, and at most 25 ms. The least shares are of a floor of 1% of a core, so they cannot fill a machine that carries the nodes at all. Lateness is what the peer measures itself: no neighbour's word cuts a rate.
+A peer has one rate, in CPU time a second, and a tick spends at most half of its length.
+
+- It is cut by a quarter **of what was spent** when ticks are late and the peer's heads are over 2 s old, or when ticks are very late. That target comes from the 4.5 s that a juror allows a head.
+- Otherwise it grows by a step, up to twice what was spent. Peers take their steps at different moments.
+- Slow syncs and a strained median link cut classes 3 to 5 alone. The lines keep their reserve for new reports.
+- No neighbour's word cuts it.
+
+Equal cuts bring all nodes of a machine to equal rates, which binds the busiest first, and those are jurors. That is why ballots are outside the rate. Rates for each class come back only if 600 nodes show the need.
 
 ## Costs
 
-The core has no clock, and a seed must replay. So work is charged from one table, in the place that does it: a signature, a pairing, a row read, a lookup in the index, a byte. `shelf.Store` and `rules` count their own, so no caller can forget.
-A benchmark on real nodes compares the sum with the process's CPU time. **Under a fifth may be uncharged,** in calm and in each scene of the collapse. That comes first, since without it nothing else here can be judged.
+The core has no clock, and a seed must replay. So work is charged from one table, in the place that does it: a signature, a pairing, a row read, a lookup in the index, a frame, a sync, a byte. `shelf.Store` and `rules` count their own, so no caller can forget.
+The collector, TLS and HTTP are over a quarter of a node's time, and no table will have them. So the driver gives the process's CPU time to each tick as an input, as it gives the time. The peer scales the table by that.
 
 ## Ballots that end
 
-- A proposal has at most what its class can verify in a beat. The lead halves that after a slow ballot, and adds to it after a quick one.
-- A voter verifies the proofs of the oldest open proposal before any other. It fetches no others while its purse is short.
-- A voter that still lacks some after a beat names them to the lead, which proposes the rest at once. What was named goes into a ballot of its own, so a buried item holds up nothing else.
-- A prover's window of proofs applies always, and is for all committees together.
-- The stand-by is called only when its own machine has room.
+- A voter verifies the proofs of the lead's oldest proposal first. Other ranks share a small part, in turn. It never waits idle for a proof that is absent.
+- A proposal has from 64 entries up to what voters verified within `ballotTime`.
+- A voter that still lacks some names them to the lead. What over a third name goes into a ballot of its own, and a ballot is split only once. So a buried item holds up nothing else, and liars alone remove nothing.
+- Under load, provers only offer, and jurors pull as many proofs as they can verify. That replaces the prover's window, since no prover knows other committees' flights.
 
 ## Refusing mail
 
-A node refuses mail only while its own unsaved reports are more than it saves in about half an epoch, or its disk is full. The pace, the line, light mail, `overfull` and `recovers` go.
+A node refuses mail only for its own backlog, or its disk. The backlog is its unsaved reports, and its own items that wait for a listing (`Outruns`). It may always be a fixed burst, and beyond that what the node gets through in half an epoch. A node that is cut off takes all that it can keep.
 
-That alone would let an overload pile up unlisted, for far longer than the two epochs in which it must be worked off. So **a keeper seals no faster than its committee's items are listed,** once its oldest quiet item has waited for half an epoch. Receipts then slow down, and holders refuse by the one rule.
+The pace, light mail, `overfull` and `recovers` go. The line goes where there is a window. Without one, holders must take a campaign at about one time, so we first measure listings for each accepted report.
 
 ## Versions and disks
 
@@ -58,7 +65,7 @@ In a network of one committee a version deals nothing, since no row changes its 
 
 ## What goes
 
-`Pressed`, `Crowded`, `Coping`, `Slowdown`, `Moment.Budget`, `peer/room.go`, `line.go` and `slow.go`, the plane's `work` and `yield`, and the inbox's weights and rates. The tempo stays only as the length of beats and ticks, which saves frames and pairings.
+`Pressed`, `Crowded`, `Coping`, `Slowdown`, `Moment.Budget`, most of `peer/room.go`, `slow.go`, `prover/flight.go`, and the plane's `work` and `yield`. The tempo stays only as the length of beats and ticks, which saves frames and pairings.
 
 ## In what order
 
@@ -66,7 +73,10 @@ Each step is measured alone, with the collapse's larger shape and then `rosters`
 
 1. Charge all work, and print it by class. Change nothing else.
 2. One purse for each class, in place of the separate budgets.
-3. Rates by lateness.
+3. The rate.
 4. Ballots.
-5. Refusing mail, and the brake on seals.
-6. Versions and disks.
+5. Holders in turn, under load.
+6. Refusing mail.
+7. Versions and disks.
+
+Among 1,000 on 32 cores an honest node gets about 3% of a core, and needs 4.2%. No budget mends that: it only makes the overload orderly.
