@@ -23,8 +23,10 @@ Our first fix changed only debts, and the test then listed the item again while 
 
 **Tests.** `TestOldDisksRepeatNoListingThatTheRestStillShow` and `TestALostDiskRepeatsNoListingForARenewal`, and `TestAMemberThatMissedAListingDoesNotRepeatItForARenewal`, which is expected to fail (internal/lab/ambush).
 
-## Under streams (U260, open)
+## Under streams (U260, fixed)
 
-The promise check's `rolling` restored all members from backups, a third at a time. Three items that had expired 41 s before were then listed again, one with 4 for 16 holders. `TestRestoresInTurnRepeatNoListing` does the same, and is expected to fail.
+The promise check's `rolling` restored all members from backups, a third at a time. Three items that had expired 41 s before were then listed again, one with 4 for 16 holders. `TestRestoresInTurnRepeatNoListing` does the same.
 
-A wiped member proves nothing of the epochs that lapsed before it had the list, but a restored one does. We did not give it the wiped one's rule. A folder that was moved looks restored too, so mail that was saved just before all members moved would never be listed. A repeat of a true listing does less harm.
+A wiped member proved nothing of the epochs that lapsed before it had the list, but a restored one did. We did not give it the wiped one's rule. A folder that was moved looks restored too, so mail that was saved just before all members moved would never be listed. A repeat of a true listing does less harm.
+
+**Fix.** Members now refill their notes from the heads' summaries, which also ends what remained of Y90. [What has been listed](../what-has-been-listed.md) has the costs.

@@ -2,8 +2,8 @@ package juror
 
 // Anyone can replay a true proof. So a late one is heard only if it would raise what has been listed since its epoch.
 //
-// A juror that has missed some listings cannot tell. It hears the proof, or a restart of most jurors would lose the item.
-// But the others may know better. So it never waits for that case, and proposes it apart.
+// A juror that has missed some listings cannot tell, until it has their summaries. It then hears the proof, if none of those covers it.
+// But the others may know of a listing that no summary has. So it never waits for that case, and proposes it apart.
 
 import (
 	"github.com/samber/lo"
@@ -15,6 +15,10 @@ import (
 // repeats says whether a proof would only make a listing last longer.
 func (j *Juror) repeats(proof rules.Proof, e rules.Entry) bool {
 	return proof.Late() && j.list.Covered(e.Item, proof.CountedIn) >= e.Count && !j.list.Has(e)
+}
+
+func (j *Juror) awaitsPast(proof rules.Proof) bool {
+	return proof.Late() && j.list.Refilling(proof.CountedIn)
 }
 
 func (j *Juror) doubts(proof rules.Proof) bool {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/samber/lo"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
@@ -49,5 +50,25 @@ func TestFewNewItemsPassForListedOnesAfterABusyWeek(t *testing.T) {
 		if t.Logf("after %d epochs, %d and %d of %d", epochs, oldest, recent, tries); oldest > most || recent > tries/50 || len(l.lapsed.sieves) > mostSieves {
 			t.Errorf("too many are taken for listed, by %d sieves", len(l.lapsed.sieves))
 		}
+	}
+}
+
+// An item was listed in epoch 2. The reports of its second wave, of epoch 20, come when both epochs are in one sieve.
+func TestALateSecondWaveIsHeardHoweverMuchHasBeenListedSince(t *testing.T) {
+	if knownbug.Open(t, "K308", `the second wave is taken to have been listed`) {
+		return
+	}
+	const each = 100
+	l := New()
+	l.KeepLapsed(1)
+	l.lapsed.most = each * LapsedEpochs
+	for epoch := uint64(1); epoch <= 2*LapsedEpochs; epoch++ {
+		for i := range each {
+			l.Add(Entry{Item: rulestest.Item(int(epoch)*each + i), Count: 4, CountedIn: epoch})
+		}
+		l.Expire(rules.Before(epoch, rules.Retain))
+	}
+	if l.Covered(rulestest.Item(2*each), 20) > 0 {
+		t.Error("the second wave is taken to have been listed")
 	}
 }
