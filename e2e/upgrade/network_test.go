@@ -38,7 +38,7 @@ const (
 )
 
 // releases are the commits whose folders must open, each with what its init needs for one gateway to be trusted.
-var releases = map[string][]string{unmarked: nil, "32c8f12": {"--trust", "one-source"}, "546f15f5": {"--trust", "one-source"}}
+var releases = map[string][]string{unmarked: nil, "32c8f12": {"--trust", "one-source"}, "546f15f5": {"--trust", "one-source"}, forgetful: {"--trust", "one-source"}}
 
 func eachRelease(t *testing.T, test func(t *testing.T, release string)) {
 	for _, release := range slices.Sorted(maps.Keys(releases)) {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -81,6 +82,9 @@ func eachGoldenLog(t *testing.T, test func(n *network, said answers, m machine))
 	zips, _ := filepath.Glob("testdata/*.zip")
 	for _, path := range zips {
 		name := filepath.Base(path[:len(path)-len(".zip")])
+		if strings.HasPrefix(name, forgetful) { // It wrote shelves, so it has nothing to import.
+			continue
+		}
 		t.Run(name, func(t *testing.T) {
 			n, said := unpack(t, name)
 			for _, m := range founders {

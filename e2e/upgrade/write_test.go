@@ -45,6 +45,7 @@ type answers struct {
 	Reports      []client.Report
 	Certificates map[string][]client.Certificate // by machine
 	Senders      map[string][]client.Sender      // by machine
+	Unlisted     []message                       `json:",omitempty"`
 }
 
 func TestWriteGoldenFolders(t *testing.T) {
