@@ -49,6 +49,7 @@ func Run(h *history.History) *Result {
 	r.checkWithheld(res)
 	r.checkUnexplained(res)
 	r.measure(res)
+	res.Owed = r.account()
 	return res
 }
 

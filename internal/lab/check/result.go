@@ -191,6 +191,7 @@ type Result struct {
 	Threshold int    // T
 	Needed    int    // the H at which an item must be listed
 	Unchecked []Span // when promise 1 was not checked
+	Owed      Owed
 	Flags     []Flag
 	Presence  []Presence
 	Loads     []Load
@@ -265,6 +266,7 @@ func (res *Result) Print(w io.Writer) error {
 	for _, k := range Keys {
 		fmt.Fprintf(&out, "%-10s %-8s %8d cases %5d violations  %s\n", k, res.Verdict(k), s.Checked.Of(k), s.Violations.Of(k), k.Claim())
 	}
+	fmt.Fprintln(&out, res.Owed)
 	if by := s.Sampling; by != nil {
 		fmt.Fprintf(&out, "judged by the tickets: %.0f%% of holders report, and a listing takes %d reports; by luck a popular item is missed with odds %.2g, and a rare one listed with %.2g\n",
 			100*by.Rate, by.Need, by.Odds.MissPopular, by.Odds.ListRareWithLiars)

@@ -21,6 +21,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/gateways"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/play"
@@ -73,14 +74,22 @@ type Options struct {
 }
 
 // Run simulates a trace. Once the trace has begun there is a history, even
-// along with an error. A panic in a peer is an error.
+// along with an error. A panic in a peer is an error, and so is an item that is never listed, or twice: see check.Owed.
 func Run(ctx context.Context, o Options) (*history.History, error) {
 	w, err := newWorld(o)
 	if err != nil {
 		return nil, err
 	}
 	w.overhear, w.ticked = o.Overhear, o.Ticked
-	return w.run(ctx, o)
+	h, err := w.run(ctx, o)
+	if err != nil {
+		return h, err
+	}
+	owed := check.Account(h)
+	if o.Progress != nil {
+		o.Progress(owed.String())
+	}
+	return h, owed.Err()
 }
 
 func (w *world) run(ctx context.Context, o Options) (*history.History, error) {
