@@ -63,3 +63,21 @@ func TestAFollowerThatIsOutvotedDoubtsOnlyTheDisputedItem(t *testing.T) {
 	w.unnamed = append(w.unnamed, u.Name())
 	w.within(5*time.Second, "listed on a head's word", func() bool { return w.lists(1) && w.current() })
 }
+
+func TestAFollowerStartsThoughItsRostersAreOlderThanItsLog(t *testing.T) {
+	w := newWorld(t, 9)
+	first := w.network
+	second := first.Next(w.network.Genesis.EpochAt(w.clock.Wall), func(*roster.Draft) {})
+	w.network = second
+	rulestest.Must(0, w.AddRoster(second.Roster))
+	w.give(w.update(1), w.members...)
+	w.within(20*time.Second, "listed", func() bool { return w.lists(1) && w.current() })
+	w.network = first
+	w.restart()
+	w.network = second
+	if w.pass(5 * time.Second); w.current() {
+		t.Error("it is current under a version that it lacks")
+	}
+	rulestest.Must(0, w.AddRoster(second.Roster))
+	w.within(20*time.Second, "listed again", func() bool { return w.lists(1) && w.current() })
+}

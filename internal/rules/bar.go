@@ -144,6 +144,9 @@ func (b Bars) Of(e Entry) int {
 	if e.Version != 0 && e.Version < b.oldest {
 		return b.steps[0][0].bar // It is unknown, unless any claims are trusted.
 	}
+	if e.Version >= b.oldest+uint64(len(b.steps)) {
+		return unknownBar
+	}
 	steps := b.steps[len(b.steps)-1]
 	if e.Version != 0 {
 		steps = b.steps[e.Version-b.oldest]

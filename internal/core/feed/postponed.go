@@ -74,7 +74,7 @@ func unsigned(p rules.Proposal) rules.Update {
 // ReplayHashed takes a HashedNote from the log.
 func (f *Feed) ReplayHashed(m wire.Message) {
 	m.Kind, m.Body = wire.Update, slices.Clone(m.Body)
-	if u, err := rules.ReadUpdate(m); err == nil && f.records[u.Name()] == nil {
+	if u, err := rules.ReadUpdate(m); err == nil && !f.LacksRoster(m.Version) && f.records[u.Name()] == nil {
 		f.postpone(u.Name(), unchecked{m, f.owner.Self, 0})
 		f.show(arrival{update: unsigned(u.Proposal), name: u.Name(), since: -params.OweAfter})
 	}

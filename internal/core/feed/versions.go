@@ -57,4 +57,8 @@ func (f *Feed) MayHaveUpdates(p wire.Period) bool {
 	return p.Epoch >= r.FromEpoch && (!ended || p.Epoch <= next.After+2*rules.Retain)
 }
 
+// LacksRoster says whether a version is later than any that the owner has. Its disk can name such a one, since the rosters
+// are other files. Those updates are not replayed, and are fetched again once the roster has come.
+func (f *Feed) LacksRoster(version uint64) bool { return version > f.owner.Rosters.Latest().Version }
+
 func (f *Feed) setBars() { f.List.SetBars(rules.BarsOf(f.owner.Genesis, f.owner.Rosters.Versions())) }
