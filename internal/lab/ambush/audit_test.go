@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/samber/lo"
@@ -260,7 +261,7 @@ func (w *world) auditListings() {
 			w.Fatalf("audit: %+v repeats %+v, with no copy since epoch %d", again, first, a.shown[again].newest)
 		}
 	}
-	if listed+unsaved > 0 {
+	if testing.Verbose() && listed+unsaved > 0 { // A marked test may print nothing but its reason.
 		w.Logf("audit: %d items were listed. Unjudged: %d with enough copies but too few saved, and the repeats of %d of which liars may have made copies", listed, unsaved, liars)
 	}
 }
