@@ -4,9 +4,11 @@ package ambush
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math/big"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +17,8 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/lab/past"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -219,12 +223,12 @@ func (w *world) latestRules(honest []*audited) (latest *rules.Version) {
 }
 
 // auditListings heals the network, if any item is still owed a listing, and gives it time.
-func (w *world) auditListings() {
+func (w *world) auditListings() error {
 	w.readLists()
 	honest := w.auditedPeers()
 	v := w.latestRules(honest)
 	if v == nil {
-		return
+		return nil
 	}
 	var owed []evidence.Item
 	var listed, unsaved, liars int
@@ -247,7 +251,7 @@ func (w *world) auditListings() {
 			owed = slices.DeleteFunc(owed, func(item evidence.Item) bool { return w.wasListed(item, honest) })
 		}
 		if listed += late - len(owed); len(owed) > 0 {
-			w.Errorf("audit: %d items have enough saved reports, and are not listed %d epochs after the last fault; one is %x, saved as %v",
+			return fmt.Errorf("audit: %d items have enough saved reports, and are not listed %d epochs after the last fault; one is %x, saved as %v",
 				len(owed), graceEpochs, owed[0], lo.Keys(w.audit.accounts[owed[0]].saved))
 		}
 	}
@@ -258,10 +262,42 @@ func (w *world) auditListings() {
 		case a.newest == 0 || w.den != nil && len(w.liars) > 0 && item.Scheme() == evidence.Claim:
 			liars++
 		case found:
-			w.Fatalf("audit: %+v repeats %+v, with no copy since epoch %d", again, first, a.shown[again].newest)
+			return fmt.Errorf("audit: %+v repeats %+v, with no copy since epoch %d", again, first, a.shown[again].newest)
 		}
 	}
 	if testing.Verbose() && listed+unsaved > 0 { // A marked test may print nothing but its reason.
 		w.Logf("audit: %d items were listed. Unjudged: %d with enough copies but too few saved, and the repeats of %d of which liars may have made copies", listed, unsaved, liars)
+	}
+	return nil
+}
+
+// The archive is made to err each way.
+func TestTheAuditFindsWhatIsPlanted(t *testing.T) {
+	for want, plant := range map[string]func(*world, evidence.Item){
+		"are not listed": func(w *world, item evidence.Item) {
+			w.Drop(scene.Proposals, withEntries)
+			w.save(item, 0, 1, 2, 3)
+			w.runIntoEpoch(8)
+			w.kill(w.Roster.IDs()...)
+			w.archive.Reader().Summed(rules.Update{}, []rules.Summary{{Notes: []rules.Note{{Name: item, CountedIn: 1, Count: 4}}}})
+		},
+		"repeats": func(w *world, item evidence.Item) {
+			w.save(item, 0, 1, 2, 3)
+			w.runIntoEpoch(8)
+			w.archive = past.Archive{}
+			for _, id := range w.Roster.IDs() {
+				w.wipe(id)
+				w.runEpochs(3)
+			}
+		},
+	} {
+		t.Run(want, func(t *testing.T) {
+			w := newTown(t, 7, 10*time.Second, withAnHour)
+			plant(w, w.item(evidence.Stamp))
+			if err := w.auditListings(); err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("the audit gives %v", err)
+			}
+			clear(w.audit.accounts)
+		})
 	}
 }
