@@ -47,11 +47,11 @@ In the trial, 255bbc7b had left 3,661 late campaigns unlisted in some folders. T
 
 | a start with a full archive: 512 MiB, or 12 million notes | the trial | now |
 |---|--:|--:|
-| CPU | 27 s | REFILL |
+| CPU | 27 s | 9.7 s, on crowded cores |
 | notes in a tick | 2,048 | 8,192 |
 | so it lasts, by count | 5 minutes | 77 s |
 
-The trial sorted a block again for each part, and that is now a merge. The archive is read by another goroutine, which neither figure for now includes.
+The trial sorted a block again for each part, and that is now a merge. The new figure is of `list.BenchmarkRefill`, and leaves out the goroutine that reads the archive. So the two may not be alike.
 
 Meanwhile the member proves no closed epoch but for reports that it has just signed for, and hears no late proof. So if most jurors restart together, late mail waits for that long, and for their fetch. A fetch that never ends holds it up for twelve epochs.
 
@@ -66,4 +66,4 @@ Meanwhile the member proves no closed epoch but for reports that it has just sig
 
 Every scene and every simulation now ends by checking it. A scene that still owes an item is healed, and has six epochs. A simulation cannot go on, so it judges an item only if its last three epochs were well.
 
-AUDIT
+In one run of the scenes, 795 worlds had items to judge. They listed about 72,000, and none was missing or repeated. About 13,000 more had enough copies but too few saved when their scenes ended, and went unjudged. So did the repeats of about 10,000 of which liars may have made copies. The audit found no new bug. `TestTheAuditFindsWhatIsPlanted` shows that it can.
