@@ -21,6 +21,8 @@ func checkNewcomer(t *testing.T, dist string) {
 		sudo adduser nobody tallyfold; sleep 2
 		tallyfold allow spoofable-sender helpdesk@sample.invalid
 		tallyfold send /usr/share/doc/tallyfold/contrib/sample/phish.eml && exit 1
+		sudo tallyfold connect rspamd --rspamd 127.0.0.1:1 && exit 1
+		test ! -e /etc/rspamd/local.d/tallyfold.lua
 		sudo tallyfold connect rspamd
 		sudo tallyfold doctor
 		kill $(cat /run/tallyfold-milter.pid); sleep 1

@@ -25,8 +25,8 @@ func newConnectRspamd() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rspamd",
 		Short: "Have Rspamd add Tallyfold's score to its own",
-		Long: `This writes local.d/tallyfold.lua, has rspamd.local.lua load it, and prints the changes. If Rspamd finds fault with them, they are taken back.
-It then restarts Rspamd, and shows it a test message.
+		Long: `This writes local.d/tallyfold.lua, has rspamd.local.lua load it, and prints the changes. It then restarts Rspamd,
+and shows it a test message. If Rspamd finds fault with the changes, or that fails, they are taken back.
 
 If this machine's Postfix has been connected, Rspamd scores the milter's header. Otherwise it asks the scan port.
 Give it again after an upgrade: it keeps the choices and the scores in an earlier tallyfold.lua, but no other edit.`,
@@ -62,16 +62,34 @@ func (o connectRspamdOptions) run(ctx context.Context, out io.Writer) error {
 			fmt.Fprintln(out, "Now restart Rspamd"+lo.Ternary(o.undo, ".", ", and give this again to try it."))
 			return nil
 		}
-		if err := systemctl(ctx, "try-restart", "rspamd"); err != nil {
-			return err
+		return o.restart(ctx, out, connect.Rspamd(dir), changes)
+	}
+	return o.try(ctx, out)
+}
+
+// restart takes the changes back, unless Rspamd then works.
+func (o connectRspamdOptions) restart(ctx context.Context, out io.Writer, rspamd connect.Rspamd, changes []connect.FileChange) error {
+	err := systemctl(ctx, "try-restart", "rspamd")
+	restarted := err == nil
+	if restarted {
+		if err = o.try(ctx, out); err == nil {
+			return nil
 		}
 	}
+	if stuck := rspamd.TakeBack(changes); stuck != nil {
+		return errors.Join(err, stuck)
+	}
+	again := systemctl(context.WithoutCancel(ctx), lo.Ternary(restarted, "try-restart", "restart"), "rspamd")
+	return fmt.Errorf("the files are as they were, since %w", errors.Join(err, again))
+}
+
+func (o connectRspamdOptions) try(ctx context.Context, out io.Writer) error {
 	if o.undo {
 		return nil
 	}
 	var milterAhead bool
 	if err := patiently(ctx, func() (err error) { milterAhead, err = connect.ProbeRspamd(ctx, o.address); return err }); err != nil {
-		return fmt.Errorf("the settings are made, but %w; `tallyfold doctor` says what to do, and --undo takes them back", err)
+		return fmt.Errorf("%w; see that Rspamd and the milter run, and that --rspamd and --scan name their ports", err)
 	}
 	fmt.Fprintln(out, lo.Ternary(milterAhead, "Rspamd has scored a test message by the milter's header.", "Rspamd has shown a test message to the scan port, and that to its node."))
 	return nil

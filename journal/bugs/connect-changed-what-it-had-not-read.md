@@ -6,7 +6,7 @@
 
 **Cause.** Values went through `postconf`, which squeezes white space, and whose `-P` merges all entries of a name.
 
-**Fix.** [The files are edited as text](../connecting.md#changing-postfix), and `postconf` only judges a copy. Each file is replaced in one step, through any link to it. If the reload or the probe fails, both are put back.
+**Fix.** [The files are edited as text](../connecting.md#changing-postfix), and `postconf` only judges a copy. Each file is replaced in one step, through any link to it. If the reload or the probe fails, both are put back. `connect rspamd` now does likewise.
 
 **Cost.** A reader of both files, of about 250 lines. A last line with no end gets one, which stays. What 255bbc7b has squeezed cannot be restored.
 

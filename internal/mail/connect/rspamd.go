@@ -124,10 +124,15 @@ func (r Rspamd) Apply(ctx context.Context, changes []FileChange) (err error) {
 	if err == nil {
 		return nil
 	}
+	return fmt.Errorf("the files are as they were: %w", errors.Join(err, r.TakeBack(changes)))
+}
+
+// TakeBack puts back what was there before the changes.
+func (r Rspamd) TakeBack(changes []FileChange) (err error) {
 	for _, c := range changes {
 		err = errors.Join(err, putFile(c.Path, c.Was))
 	}
-	return fmt.Errorf("the files are as they were: %w", err)
+	return err
 }
 
 // putFile writes a file that exists in place, since its owner, its mode or a link to it may be the operator's choice.

@@ -23,8 +23,8 @@ const OperatorsGroup = "tallyfold"
 // mailAccounts are those as which mail software runs. Postfix gives an alias's command, such as a trap's, to nobody.
 var mailAccounts = []string{"postfix", "Debian-exim", "exim", "stalwart", "_rspamd", "rspamd", "debian-spamd", "spamd", "amavis", "dovecot", "vmail", "mail", "nobody"}
 
-// accountLife is how long a change to the machine's users and groups may take to be noticed.
-const accountLife = time.Second
+// cacheLife is how long a change to the machine's users, groups or addresses may take to be noticed.
+const cacheLife = time.Second
 
 type rank int
 
@@ -51,8 +51,8 @@ func (n Networks) accountAt(conn net.Conn) Account {
 	}
 	switch uid, err := socketOwner(from, to); {
 	case err == nil:
-		return accounts.find(uid)
-	case from.Addr().IsLoopback() || from.Addr() == to.Addr():
+		return machine.account(uid)
+	case from.Addr().IsLoopback() || machine.has(from.Addr()):
 		return Account{unknown, err.Error()}
 	}
 	return Account{} // It is on another machine.
@@ -65,24 +65,39 @@ func addressOf(a net.Addr) netip.AddrPort {
 
 var errClosed = errors.New("it has closed its connection")
 
-// accountCache spares each connection the reading of the machine's lists.
-type accountCache struct {
-	mu    sync.Mutex
-	since time.Time
-	byUID map[uint32]Account
+// machineCache spares each connection the reading of the machine's lists.
+type machineCache struct {
+	mu        sync.Mutex
+	since     time.Time
+	byUID     map[uint32]Account
+	addresses []net.Addr
 }
 
-var accounts accountCache
+var machine machineCache
 
-func (c *accountCache) find(uid uint32) Account {
+// lock also forgets what is old.
+func (c *machineCache) lock() {
+	c.mu.Lock()
+	if time.Since(c.since) > cacheLife {
+		c.since, c.byUID, c.addresses = time.Now(), map[uint32]Account{}, nil
+	}
+}
+
+func (c *machineCache) has(address netip.Addr) bool {
+	c.lock()
+	defer c.mu.Unlock()
+	if c.addresses == nil {
+		c.addresses, _ = net.InterfaceAddrs() // Without netlink, other machines must still be served.
+	}
+	return slices.ContainsFunc(c.addresses, func(own net.Addr) bool { return own.(*net.IPNet).IP.Equal(address.AsSlice()) })
+}
+
+func (c *machineCache) account(uid uint32) Account {
 	if uid == 0 || int(uid) == os.Geteuid() {
 		return Account{}
 	}
-	c.mu.Lock()
+	c.lock()
 	defer c.mu.Unlock()
-	if time.Since(c.since) > accountLife {
-		c.since, c.byUID = time.Now(), map[uint32]Account{}
-	}
 	if _, known := c.byUID[uid]; !known {
 		c.byUID[uid] = lookUp(strconv.FormatUint(uint64(uid), 10))
 	}

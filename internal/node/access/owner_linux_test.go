@@ -43,3 +43,24 @@ func BenchmarkAccountAt(b *testing.B) {
 		Networks{}.accountAt(server)
 	}
 }
+
+// between has only the addresses of a connection that is gone.
+type between struct {
+	net.Conn
+	from, to net.IP
+}
+
+func (c between) RemoteAddr() net.Addr { return &net.TCPAddr{IP: c.from, Port: 1} }
+func (c between) LocalAddr() net.Addr  { return &net.TCPAddr{IP: c.to, Port: 2} }
+
+func TestAClosedConnectionPassesForAnotherMachinesOnlyByItsAddress(t *testing.T) {
+	elsewhere := net.IPv4(192, 0, 2, 77)
+	for _, own := range lo.Must(net.InterfaceAddrs()) {
+		if from := own.(*net.IPNet).IP; (Networks{}).accountAt(between{from: from, to: elsewhere}).MayOperate() == nil {
+			t.Errorf("%s is taken for another machine", from)
+		}
+	}
+	if err := (Networks{}).accountAt(between{from: elsewhere, to: elsewhere.Mask(net.CIDRMask(30, 32))}).MayOperate(); err != nil {
+		t.Error(err)
+	}
+}

@@ -15,7 +15,7 @@ func copiesRoute() route {
 		id: "copies", summary: "Find this relay's messages of the last week, by their keys",
 		request: client.CopyQuery{}, answer: client.Copies{},
 		refusals: map[int]string{
-			http.StatusForbidden:           "The client is not on the node's own machine.",
+			http.StatusForbidden:           "The client is not on the node's own machine, or its user is not an operator.",
 			http.StatusInsufficientStorage: "The node's disk has failed.",
 		},
 	}

@@ -46,7 +46,7 @@ type Local struct {
 }
 
 func mailRoutes() []route {
-	private := map[int]string{http.StatusForbidden: "The client is not on the node's own machine."}
+	private := map[int]string{http.StatusForbidden: "The client is not on the node's own machine, or its user is not an operator."}
 	return []route{{
 		method: http.MethodPost, path: "/v1/mail", handle: counting((*server).judge), alone: counting((*server).judgeAlone), beforeEpoch: true,
 		id: "judge", summary: "Report a message's keys, and ask whether it is bulk",

@@ -14,7 +14,7 @@ const usualScored, maxScored = 100, 1000
 
 func scoredRoutes() []route {
 	scored, forecast := onThisMachine((*server).scored), onThisMachine((*server).forecast)
-	private := map[int]string{http.StatusForbidden: "The client is not on the node's own machine."}
+	private := map[int]string{http.StatusForbidden: "The client is not on the node's own machine, or its user is not an operator."}
 	return []route{{
 		method: http.MethodGet, path: "/v1/mail/scored", handle: scored, alone: scored,
 		id: "scored", summary: "Search the last week's messages that had a score",

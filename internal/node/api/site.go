@@ -30,7 +30,7 @@ func siteRoutes() []route {
 		method: http.MethodGet, path: "/v1/mail/local/{fingerprint}", handle: describe, alone: describe,
 		id: "localEvidence", summary: "Read this site's own evidence on a key",
 		params: []param{fingerprintParam}, answer: client.LocalEvidence{},
-		refusals: map[int]string{http.StatusForbidden: "The client is not on the node's own machine."},
+		refusals: map[int]string{http.StatusForbidden: "The client is not on the node's own machine, or its user is not an operator."},
 	}}
 }
 
