@@ -9,4 +9,4 @@
 **Fix.** The manual no longer has that trial. [The rehearsal](../../docs/founding.md#a-rehearsal-on-one-machine) keeps to an empty folder and to ports of its own.
 We read each other `rm`, `mv`, `cp` and redirection in the manual. Three would have overwritten a site's own files for Rspamd, and now ask or append.
 
-**Test.** None, since the text is gone.
+**Test.** `TestNoCommandOfTheManualDeletesOrBorrowsThePackagesFolder` (`e2e/ops`).
