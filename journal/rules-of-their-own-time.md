@@ -8,7 +8,7 @@ A peer keeps eight rosters, and reports for a week or more. Rosters change daily
 
 **A version never guesses the past.** Its roster names what was stricter before, and a claim proves only if its entry's bar allows for its key.
 
-1. A roster's outgrown windows also name higher thresholds, and apply to every earlier epoch. A version demands draws only for its own epochs.
+1. A roster's outgrown windows also name higher thresholds and numbers of sources, and apply to every earlier epoch. A version demands draws only for its own epochs.
 2. Whether a holder is too new is asked about the entry's epoch, and not the proof's. That also closed [a hole](bugs/liars-who-returned-reached-the-bar.md).
 3. A lost or imported disk also signs anew the claims that its old key signed. Other committees give those back in the hand-over.
 
@@ -18,7 +18,7 @@ That deleted `rosterOf`, and five functions that nothing used. A model that had 
 |---|---|
 | after a lower threshold | earlier mail is listed only with its next copy |
 | two versions after a shorter window | late mail is judged by that |
-| a roster | grows by at most 4 KB, and 255bbc7b refuses the new form |
+| a roster | grows by at most 4.3 KB, and 255bbc7b refuses the new form |
 | a stolen key | after a lost disk and a `rekey`, a thief's claims last for the window as that one seat's. A victim should leave, and join with a new key |
 
 ## What lost: claims belong to the seat

@@ -83,7 +83,7 @@ func (o policyOptions) apply(g *genesis.Genesis, d *roster.Draft) error {
 		p.Protocol = o.protocol
 	}
 	if len(policyChanges(before, p)) > 0 {
-		d.Policy = p
+		d.SetPolicy(g, p)
 	}
 	return cmp.Or(checkProtocol(o.protocol), p.Validate(), checkQuorum(before, p))
 }

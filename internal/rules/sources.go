@@ -11,28 +11,28 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// SourcesNeeded returns from how many sources a listing's stamps must come under a roster:
-// over a third of them and at least two, but no more than a listing has stamps.
+// SourcesNeeded returns from how many sources a listing's stamps must come under a roster. That is no more than a listing has stamps.
 func SourcesNeeded(g *genesis.Genesis, r *roster.Roster) int {
-	p := r.PolicyUnder(g)
-	if p.Trusts(genesis.OneSource) {
-		return 1
-	}
-	return min(r.Sizes.Need, max(2, len(p.ActiveSources())/3+1))
+	return min(r.Sizes.Need, r.PolicyUnder(g).SourcesNeeded())
 }
 
 // LeastSources returns how many sources this version's jurors ask of an item that is counted in an epoch, or 0 for a claim.
-// As with Least, a later version that governs the epoch may have raised that.
+// As with Least, that may have been more since that epoch, or be so under a later version that governs it.
 func (v *Version) LeastSources(item evidence.Item, countedIn uint64) int {
 	if item.Scheme() != evidence.Stamp {
 		return 0
 	}
-	return max(SourcesNeeded(v.Genesis, v.Roster), SourcesNeeded(v.Genesis, v.governing(countedIn)))
+	return max(v.sourcesSince(countedIn), SourcesNeeded(v.Genesis, v.governing(countedIn)))
+}
+
+func (v *Version) sourcesSince(epoch uint64) int {
+	_, outgrown := v.Roster.OutgrownSince(epoch)
+	return max(SourcesNeeded(v.Genesis, v.Roster), min(v.Roster.Sizes.Need, outgrown))
 }
 
 // LongestProof has room for a stamp of each further source beside the sample, whatever their tickets.
 func (v *Version) LongestProof() int {
-	return v.sample() + SourcesNeeded(v.Genesis, v.Roster) - 1
+	return v.sample() + v.sourcesSince(0) - 1
 }
 
 // CountOf is [Version.Count] for a proof's reports. Beyond the lowest Sample tickets, they only show their sources.

@@ -91,7 +91,7 @@ func (e enactment) changeMembers(c Change) bool {
 func (e enactment) changePolicy(c Change) bool {
 	policy, err := amend(e.draft.PolicyUnder(e.Genesis), c)
 	if err == nil {
-		e.draft.Policy = policy
+		e.draft.SetPolicy(e.Genesis, policy)
 	}
 	return err == nil
 }

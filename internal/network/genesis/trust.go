@@ -92,3 +92,11 @@ func (p *Policy) LeastTrust() Trust {
 	}
 	return 0
 }
+
+// SourcesNeeded returns from how many sources a listing's stamps must come, if it has that many: over a third, and at least two.
+func (p *Policy) SourcesNeeded() int {
+	if p.Trusts(OneSource) {
+		return 1
+	}
+	return max(2, len(p.ActiveSources())/3+1)
+}

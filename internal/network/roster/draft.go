@@ -16,6 +16,7 @@ type Draft struct {
 	Window        Window
 	members       []Member // ascending by id
 	previous      *Roster  // nil if it amends a draft
+	sourcesBefore int      // what its policy needed, if that has been changed
 }
 
 // Next returns a draft of the version after r, to govern from that epoch. It has
@@ -96,7 +97,7 @@ func (d *Draft) Roster() (*Roster, error) {
 		h.Sizes.Window = d.Window
 	}
 	if d.previous != nil {
-		h.Former, h.Outgrown = d.previous.formerAfter(h.Sizes, d.key), d.previous.outgrownAfter(h.Sizes)
+		h.Former, h.Outgrown = d.previous.formerAfter(h.Sizes, d.key), d.previous.outgrownAfter(h.Sizes, d.outgrownSources())
 	}
 	return New(h, d.members)
 }

@@ -16,8 +16,20 @@ func (h Header) PolicyUnder(g *genesis.Genesis) *genesis.Policy { return cmp.Or(
 
 // ChangePolicy returns a policy of the draft's own, for the caller to edit.
 func (d *Draft) ChangePolicy(g *genesis.Genesis) *genesis.Policy {
-	d.Policy = d.PolicyUnder(g).Clone()
+	d.SetPolicy(g, d.PolicyUnder(g).Clone())
 	return d.Policy
+}
+
+// SetPolicy gives the draft another policy. Its roster will name what the one before was stricter in.
+func (d *Draft) SetPolicy(g *genesis.Genesis, p *genesis.Policy) {
+	d.sourcesBefore, d.Policy = cmp.Or(d.sourcesBefore, d.PolicyUnder(g).SourcesNeeded()), p
+}
+
+func (d *Draft) outgrownSources() uint8 {
+	if d.sourcesBefore == 0 || d.Policy == nil || d.Policy.SourcesNeeded() >= d.sourcesBefore {
+		return 0
+	}
+	return uint8(d.sourcesBefore)
 }
 
 // Signers returns the policy whose authorities seed and sign a version: that of the
