@@ -15,7 +15,7 @@ import (
 )
 
 // copyOf returns what is kept of a message that was judged. One that no listing could mark has no keys.
-func copyOf(s suit, v verdict, list allow.List, now time.Time) (c copies.Record) {
+func copyOf(s *suit, v verdict, list allow.List, now time.Time) (c copies.Record) {
 	came := now.Add(-time.Duration(s.WaitedMS) * time.Millisecond)
 	c.Copy = client.Copy{At: came.UTC().Truncate(time.Second), Status: v.Status, Stale: v.blind && v.Local}
 	if noted := now.UTC().Truncate(time.Second); noted.After(c.At) {
@@ -69,8 +69,8 @@ func (v verdict) asDelivered(m client.Message) verdict {
 }
 
 // suitOf undoes copyOf, but for the keys that only hint, and for its count of deliveries, which shows only bulk.
-func suitOf(c copies.Record) suit {
-	s, keys := suit{Message: c.Trace.Message()}, fromHex(append([]string{c.Words}, c.Keys...)...)
+func suitOf(c copies.Record) *suit {
+	s, keys := &suit{Message: c.Trace.Message()}, fromHex(append([]string{c.Words}, c.Keys...)...)
 	s.Keys = asKeys(keys, fromHex(c.ScoredBy))
 	if len(keys) > 0 {
 		marks := keys[1:]

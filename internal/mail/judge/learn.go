@@ -10,9 +10,9 @@ import (
 )
 
 // suitFor chooses the keys of a message whose sender is not known, by what the relay has learnt.
-func (j *Judge) suitFor(m client.Message, now time.Time) suit {
+func (j *Judge) suitFor(m client.Message, now time.Time) *suit {
 	familiar := m.Aligned && j.Senders.Familiar(authorsDomain(m), now)
-	s := suit{Message: m, spam: SpamPlanFor(j.withoutSharedNetwork(m), familiar, &j.Stock)}
+	s := &suit{Message: m, spam: SpamPlanFor(j.withoutSharedNetwork(m), familiar, &j.Stock)}
 	// Each issue of a newsletter has traits of the last. Anybody can forge an address, so reports of spam still count.
 	// An author's first day is not spared, or a campaign's first copy would spare the rest.
 	if author, mailing := fingerprint.Author(m, now); j.Stock.Regulars.Has(author) && !j.Stock.Regulars.Has(mailing) {

@@ -70,7 +70,7 @@ func (s siteView) LookUp(_ string, key []byte) client.Verdict {
 
 // sightedHere returns what the site's count of recipients says of a message. A post to a list has many too,
 // so that is only a hint until somebody has reported the message.
-func sightedHere(site Network, s suit) client.Finding {
+func sightedHere(site Network, s *suit) client.Finding {
 	f := s.plan.lookUp(site, s.Named)
 	if f.Score > relatedScore && gravestOf(site, s.spam.marks()).Score == 0 {
 		f.Status, f.Score = client.Related, relatedScore

@@ -28,7 +28,7 @@ type verdict struct {
 
 // decide goes by the first of these that has something to say: the known senders, the allow list, clearings,
 // and whichever scores more of the network's evidence and the site's. The site's has no count, so it never has mail refused.
-func (j *Judge) decide(n Network, list allow.List, s suit, now time.Time) (v verdict) {
+func (j *Judge) decide(n Network, list allow.List, s *suit, now time.Time) (v verdict) {
 	if j.knows(s.Message, now) {
 		v.Status = client.Known
 		return v
@@ -67,7 +67,7 @@ func (p SpamPlan) find(n Network, sighted client.Finding) client.Finding {
 	return f
 }
 
-func (s suit) unlessAllowed(list allow.List, f client.Finding) client.Finding {
+func (s *suit) unlessAllowed(list allow.List, f client.Finding) client.Finding {
 	if list.Len() == 0 {
 		return f
 	}
