@@ -62,6 +62,8 @@ type Error struct {
 	Standing
 	Code    int // The HTTP status code.
 	Message string
+	// Foreign says that the answer is not in a node's form, as that of a proxy before one that is down.
+	Foreign bool
 	// Finding is set if a node with no epoch scores a message by its site's own evidence.
 	Finding *Finding
 }
@@ -249,7 +251,7 @@ func (c *Client) do(ctx context.Context, method, path, contentType string, reque
 func refusal(code int, body []byte) *Error {
 	var failure Failure
 	if json.Unmarshal(body, &failure) != nil || failure.Error == "" {
-		failure.Error = "the node gave no reason"
+		return &Error{Code: code, Message: "the node gave no reason", Foreign: true}
 	}
 	return &Error{Standing: failure.Standing, Code: code, Message: failure.Error, Finding: failure.Finding}
 }

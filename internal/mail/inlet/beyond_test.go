@@ -183,3 +183,21 @@ func TestACheckWithinTheRateWaitsForTheLog(t *testing.T) {
 		})
 	}
 }
+
+func TestAStaleNodeKeepsABurstInItsBacklog(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBusy(t, dir)
+		b.node.With(func(clock.Time, peer.Machine) { b.node.standing = peer.Standing{} })
+		const checks = maxQueued + 100
+		for i := range checks {
+			if v, atOnce, err := b.check(10 + i); v.Stale == "" || !atOnce || err != nil {
+				t.Fatalf("check %d: %+v, at once: %v, %v", i, v, atOnce, err)
+			}
+			synctest.Wait()
+		}
+		if waiting, dropped := b.Trouble(); waiting != checks-1 || !dropped.IsZero() { // The first waits for the peer.
+			t.Errorf("%d are waiting, and one was dropped at %v", waiting, dropped)
+		}
+	})
+}

@@ -39,16 +39,12 @@ func (d *Door) Save(items []evidence.Item, done func(error)) error {
 	return d.Inlet.Save(items, time.Since(d.Came), done)
 }
 
-// Check looks an item up, and counts it. A stale verdict is given at once, and its sighting waits in memory.
+// Check looks an item up, and counts it. A stale verdict is given at once, and its sighting waits in memory, or beyond what the peer takes in the backlog.
 // Any other is given only once the sighting is on disk, or with Uncounted. An error says that there is no verdict.
 //
 // If that takes a wait, Check calls later, and returns ErrLater. Another goroutine calls what later returned, within a few seconds.
 func (d *Door) Check(item evidence.Item, later func() (tell func(Verdict, error))) (Verdict, error) {
 	v := d.Look(item)
-	if v.Stale != "" {
-		d.Sight(item)
-		return v, nil
-	}
 	ago := time.Since(d.Came)
 	came := d.at.Time.Add(-ago)
 	switch d.sort(item, came, d.Came) {
@@ -59,6 +55,10 @@ func (d *Door) Check(item evidence.Item, later func() (tell func(Verdict, error)
 		return v, nil
 	case hasNoPlace:
 		v.Uncounted = true
+		return v, nil
+	}
+	if v.Stale != "" {
+		d.Sight(item)
 		return v, nil
 	}
 	in, tell := d.Inlet, later()

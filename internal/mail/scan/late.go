@@ -29,6 +29,8 @@ const (
 	// Once crowdedLate are on no disk, those of them that are older than two default epochs give way to newer ones.
 	crowdedLate = maxLate * 7 / 8
 	stampLife   = 10 * time.Minute
+	// Those that seem older at a start are looked at each clockEvery, and given up after clockPatience.
+	clockEvery, clockPatience = 5 * time.Second, 24 * time.Hour
 	// lateAtOnce share each of the node's syncs.
 	lateAtOnce = 64
 	// They use what live mail leaves of so many sightings. The rest of what a node takes is for its other clients.
@@ -115,9 +117,21 @@ func (s *Scanner) Resume(log *slog.Logger) {
 	if err != nil {
 		log.Warn("the mail that was waiting for the node cannot be read", "error", err)
 	}
+	s.resume(log, files, time.Now())
+}
+
+// resume holds back the files that seem too old to send, since a clock that is wrong at a start is most often put right soon.
+func (s *Scanner) resume(log *slog.Logger, files []stashed, began time.Time) {
+	var old []stashed
 	for _, file := range files {
-		waited := max(0, time.Since(file.date()))
-		s.late.add(kept{log: log, at: time.Now().Add(-waited), file: file}, s.reportLate)
+		if waited := max(0, time.Since(file.date())); waited >= latePatience && time.Since(began) < clockPatience {
+			old = append(old, file)
+		} else {
+			s.late.add(kept{log: log, at: time.Now().Add(-waited), file: file}, s.reportLate)
+		}
+	}
+	if len(old) > 0 {
+		time.AfterFunc(clockEvery, func() { s.resume(log, old, began) })
 	}
 }
 
@@ -184,9 +198,10 @@ func (s *Scanner) tryLate(ctx context.Context, m client.Message, at time.Time) (
 	return again || unanswered(err) || unavailable(err), err
 }
 
+// unanswered is true of a proxy's error too, unless that says that it will never pass this request on.
 func unanswered(err error) bool {
-	_, answered := errors.AsType[*client.Error](err)
-	return err != nil && !answered
+	refusal, answered := errors.AsType[*client.Error](err)
+	return err != nil && (!answered || refusal.Foreign && refusal.Code != http.StatusBadRequest && refusal.Code != http.StatusRequestEntityTooLarge)
 }
 
 // shutOut is how a node answers while its token or its list of clients does not fit the milter's.
@@ -198,7 +213,7 @@ func shutOut(err error) bool {
 // unavailable is how a node with no epoch answers, though it takes mail as ever.
 func unavailable(err error) bool {
 	refusal, answered := errors.AsType[*client.Error](err)
-	return answered && refusal.Code == http.StatusServiceUnavailable
+	return answered && !refusal.Foreign && refusal.Code == http.StatusServiceUnavailable
 }
 
 func takenWithoutEpoch(err error) bool {

@@ -98,7 +98,7 @@ func (n *absentNode) ReportSpam(context.Context, client.SpamReport) (client.Spam
 func TestAFiltersReportOutlastsARestartOfTheNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := New(configFor(&absentNode{backAt: time.Now().Add(10 * time.Second)}))
-		if _, err := s.reportSpam(t.Context(), strings.NewReader(plain), client.Reporter{}, http.Header{"Client-Ip": {"192.0.2.7"}}); err != nil {
+		if _, err := s.prepareReport(strings.NewReader(plain), client.Reporter{}, http.Header{"Client-Ip": {"192.0.2.7"}})(t.Context()); err != nil {
 			t.Error(err)
 		}
 	})
@@ -242,6 +242,33 @@ func TestKeptMailThatWasHeldUpOnItsWayIsSentAgain(t *testing.T) {
 		New(configFor(node)).keep(quiet, client.Message{}, time.Now())
 		if time.Sleep(time.Hour); node.calls.Load() != 2 { // A refusal that comes at once is for the clocks, and final.
 			t.Errorf("the node got it %d times", node.calls.Load())
+		}
+	})
+}
+
+func TestAProxysErrorIsNoAnswer(t *testing.T) {
+	for code, again := range map[int]bool{502: true, 503: true, 504: true, 404: true, 413: false} {
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "<h1>No</h1>", code) }))
+		_, err := client.New(proxy.URL, nil).Judge(t.Context(), client.Message{})
+		if proxy.Close(); unanswered(err) != again || unavailable(err) {
+			t.Errorf("%v is taken for no answer: %v, and for a node's: %v", err, unanswered(err), unavailable(err))
+		}
+	}
+}
+
+func TestMailThatSeemsTooOldAtAStartWaitsForTheClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := configFor(&absentNode{})
+		c.StateDir = t.TempDir()
+		if _, err := New(c).stash.put(client.Message{}, time.Now().Add(-30*24*time.Hour)); err != nil {
+			t.Fatal(err)
+		}
+		New(c).Resume(quiet)
+		for _, want := range []int{1, 0} {
+			time.Sleep(clockPatience * 2 / 3)
+			if files, _ := New(c).stash.open(); len(files) != want {
+				t.Errorf("%d files are left, want %d", len(files), want)
+			}
 		}
 	})
 }

@@ -50,7 +50,7 @@ func TestMailThatCameAsKnownOrAllowedIsNotReported(t *testing.T) {
 		"straight from its sender":      {allowed + plain, http.Header{"Client-Ip": {"192.0.2.7"}}, client.Taken},
 		"SpamAssassin says otherwise":   {"X-Spam-Tallyfold: popular; fingerprint=ab\r\n" + allowed + plain, nil, client.Taken},
 	} {
-		got, err := New(configFor(&trustingNode{})).reportSpam(t.Context(), strings.NewReader(tc.message), client.Reporter{}, tc.envelope)
+		got, err := New(configFor(&trustingNode{})).prepareReport(strings.NewReader(tc.message), client.Reporter{}, tc.envelope)(t.Context())
 		if err != nil || !strings.HasPrefix(got, tc.want) {
 			t.Errorf("%s: %q, %v", name, got, err)
 		}

@@ -72,6 +72,8 @@ type Scanner struct {
 	stash    stash
 	// unstashed counts the messages that wait for the node, and are not on disk.
 	unstashed atomic.Int32
+	// errands counts the reports and withdrawals that wait for the node, and awaited those whose clients do.
+	errands, awaited atomic.Int32
 	// sentNotes counts those of users' messages that are on their way to the node.
 	sentNotes atomic.Int32
 	// lately has hashes of recent live messages' keys. A repeat takes nothing of the node's rate.

@@ -28,18 +28,25 @@ const spamPatience, spamRetryEvery = 30 * time.Second, 100 * time.Millisecond
 // ReportSpam returns a line such as "taken; keys=6" once the report is on the node's disk, or a status that says why none was made.
 // Bad input is a [client.Error] with the code 400. After any other error, sending the message again does no harm.
 func (s *Scanner) ReportSpam(ctx context.Context, message io.Reader, by client.Reporter) (string, error) {
-	return s.reportSpam(ctx, message, by, nil)
+	return s.prepareReport(message, by, nil)(ctx)
 }
 
-// reportSpam takes the request headers of the scan port too.
-func (s *Scanner) reportSpam(ctx context.Context, message io.Reader, by client.Reporter, envelope http.Header) (string, error) {
+// prepareReport takes the request headers of the scan port too.
+func (s *Scanner) prepareReport(message io.Reader, by client.Reporter, envelope http.Header) errand {
 	reports, verdict, err := s.readSpam(message, envelope)
-	if verdict.Wanted() { // By an envelope, or a signature, that the saved copy may no longer have.
-		return verdict.Status, nil
+	byFilter := envelope.Values("Client-IP") != nil
+	return func(ctx context.Context) (string, error) {
+		if verdict.Wanted() { // By an envelope, or a signature, that the saved copy may no longer have.
+			return verdict.Status, nil
+		}
+		if err != nil {
+			return "", err
+		}
+		return s.deliverForms(ctx, reports, verdict, by, byFilter)
 	}
-	if err != nil {
-		return "", err
-	}
+}
+
+func (s *Scanner) deliverForms(ctx context.Context, reports []client.SpamReport, verdict mailbox.Verdict, by client.Reporter, byFilter bool) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, spamPatience)
 	defer cancel()
 	var line string
@@ -48,7 +55,7 @@ func (s *Scanner) reportSpam(ctx context.Context, message io.Reader, by client.R
 		if len(reports) == 2 {
 			report.OtherForm = &reports[1-i].Message
 		}
-		next, err := s.deliverSpam(ctx, report, envelope.Values("Client-IP") != nil)
+		next, err := s.deliverSpam(ctx, report, byFilter)
 		if err != nil {
 			return "", err
 		}
@@ -65,8 +72,9 @@ func (s *Scanner) reportSpam(ctx context.Context, message io.Reader, by client.R
 // deliverSpam is more patient for a filter, which has gone on and will not try again.
 func (s *Scanner) deliverSpam(ctx context.Context, m client.SpamReport, byFilter bool) (string, error) {
 	receipt, err := s.sendSpam(ctx, m)
-	for overloaded(client.Judgement{}, err) || byFilter && ctx.Err() == nil && (unanswered(err) || unavailable(err)) {
-		time.Sleep(spamRetryEvery)
+	for wait := spamRetryEvery; overloaded(client.Judgement{}, err) || byFilter && ctx.Err() == nil && (unanswered(err) || unavailable(err)); {
+		time.Sleep(wait)
+		wait = min(wait+spamRetryEvery/4, describeEvery) // Thousands may be waiting.
 		receipt, err = s.sendSpam(ctx, m)
 	}
 	switch {
@@ -171,20 +179,5 @@ func reporterOf(h http.Header) client.Reporter {
 }
 
 func (s *Scanner) takeSpam(w http.ResponseWriter, r *http.Request, log *slog.Logger) {
-	line, err := s.reportSpam(context.WithoutCancel(r.Context()), r.Body, reporterOf(r.Header), r.Header) // A filter need not wait for the answer.
-	tellOutcome(w, log, "spam report", line, err)
-}
-
-func tellOutcome(w http.ResponseWriter, log *slog.Logger, what, line string, err error) {
-	if err == nil {
-		log.Info(what, "outcome", line)
-		fmt.Fprintln(w, line)
-		return
-	}
-	log.Warn("a "+what+" was not taken", "error", err)
-	if refusal, answered := errors.AsType[*client.Error](err); answered {
-		http.Error(w, refusal.Message, refusal.Code)
-	} else {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-	}
+	s.aside(w, log, "spam report", s.prepareReport(r.Body, reporterOf(r.Header), r.Header))
 }

@@ -15,10 +15,20 @@ import (
 
 // Withdraw returns the line of [Withdrawn], once that is on the node's disk. Its errors are as those of [Scanner.ReportSpam].
 func (s *Scanner) Withdraw(ctx context.Context, message io.Reader, by client.Reporter) (string, error) {
+	return s.prepareWithdrawal(message, by)(ctx)
+}
+
+func (s *Scanner) prepareWithdrawal(message io.Reader, by client.Reporter) errand {
 	forms, _, err := s.readSpam(message, nil)
-	if err != nil {
-		return "", err
+	return func(ctx context.Context) (string, error) {
+		if err != nil {
+			return "", err
+		}
+		return s.withdrawForms(ctx, forms, by)
 	}
+}
+
+func (s *Scanner) withdrawForms(ctx context.Context, forms []client.SpamReport, by client.Reporter) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, spamPatience)
 	defer cancel()
 	var ended []client.LocalReport
@@ -48,6 +58,5 @@ func Withdrawn(ended []client.LocalReport) string {
 }
 
 func (s *Scanner) takeWithdrawal(w http.ResponseWriter, r *http.Request, log *slog.Logger) {
-	line, err := s.Withdraw(context.WithoutCancel(r.Context()), r.Body, reporterOf(r.Header))
-	tellOutcome(w, log, "withdrawal", line, err)
+	s.aside(w, log, "withdrawal", s.prepareWithdrawal(r.Body, reporterOf(r.Header)))
 }
