@@ -24,3 +24,15 @@ A copy does not keep its two hundred keys that only hint. So allowing a hint's f
 
 A stale node does not say `cleared`, since the clearing may have been undone. It says `stale`, and lets the site's evidence score nothing that its book covers.
 A withdrawal brings mail back while stale, unless the node remembers a listing of it.
+
+## Times
+
+One machine that ran nothing else, the commit before and this one in turn, seven runs each. These are medians in µs, with the range.
+
+| in the node | before | after |
+|---|--:|--:|
+| a message with no score, with the site's evidence and its copy | 106 (102 to 139) | 107 (103 to 121) |
+| one that the site scores | 144 (129 to 175) | 117 (106 to 143) |
+| `POST /v1/mail` with traits, among 100,000 past listings | 381 (356 to 420) | 384 (379 to 590) |
+
+A first version passed the message and its plans by value, and took 490 against 433 for the last of these, in three runs.

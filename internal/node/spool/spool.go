@@ -26,6 +26,8 @@ const (
 	// A part is begun when the last has so many bytes, or is so old.
 	partBytes = 256 << 10
 	partAge   = 6 * time.Hour
+	// For so long after a start, parts are aged by the newest that was there, since the clock may not be right yet.
+	clockPatience = time.Hour
 	// maxPendingBytes wait in memory. While the disk fails to take them, further lines are dropped.
 	maxPendingBytes = 4 << 20
 )
@@ -42,6 +44,8 @@ type Spool struct {
 	writing sync.Mutex
 	open    Part // Its number is 0 until a part is begun, so that nothing follows a line that a crash has cut short.
 	begun   time.Time
+	// started is when the parts were first listed, and newest when the last of those was written.
+	started, newest time.Time
 }
 
 // Part is one file. It only grows.
@@ -162,9 +166,10 @@ func (s *Spool) write(lines []byte) (written int, err error) {
 // begin deletes the parts that are too old, or leave no room for the next.
 func (s *Spool) begin() error {
 	parts, err := s.list()
+	now := s.today(parts)
 	last, room := s.open.Number, s.budgetBytes-partBytes
 	for _, p := range slices.Backward(parts) {
-		if last, room = max(last, p.Number), room-p.Bytes; room < 0 || time.Since(p.written) > s.maxAge {
+		if last, room = max(last, p.Number), room-p.Bytes; room < 0 || now.Sub(p.written) > s.maxAge {
 			err = errors.Join(err, os.Remove(s.path(p)))
 		}
 	}
@@ -172,4 +177,16 @@ func (s *Spool) begin() error {
 		s.open, s.begun = Part{Number: last + 1}, time.Now()
 	}
 	return err
+}
+
+// today returns the time by which parts are aged.
+func (s *Spool) today(parts []Part) time.Time {
+	now := time.Now()
+	if s.started.IsZero() && len(parts) > 0 {
+		s.started, s.newest = now, parts[len(parts)-1].written
+	}
+	if now.Sub(s.started) < clockPatience && s.newest.Before(now) {
+		return s.newest
+	}
+	return now
 }

@@ -47,6 +47,23 @@ func TestTheOldestGoBySizeAndByAge(t *testing.T) {
 	}
 }
 
+func TestAStartWithAFastClockDeletesNothing(t *testing.T) {
+	s := New(t.TempDir(), 4*partBytes, time.Hour)
+	s.Append([]byte("kept"))
+	monthAgo := time.Now().Add(-30 * 24 * time.Hour)
+	if err := os.Chtimes(s.path(rulestest.Must(s.Parts(0))[0]), monthAgo, monthAgo); err != nil {
+		t.Fatal(err)
+	}
+	s = New(s.dir, s.budgetBytes, s.maxAge)
+	if text := contents(s); text != "kept\n" {
+		t.Errorf("at the start it has %q", text)
+	}
+	s.started, s.begun = s.started.Add(-partAge), s.begun.Add(-partAge)
+	if text := contents(s); text != "" {
+		t.Errorf("hours later it has %q", text)
+	}
+}
+
 func TestLinesWaitWhileTheDiskFails(t *testing.T) {
 	s := New(filepath.Join(t.TempDir(), "blocked"), 1<<20, time.Hour)
 	if err := os.WriteFile(s.dir, nil, 0o600); err != nil {
