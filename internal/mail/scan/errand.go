@@ -28,7 +28,12 @@ type outcome struct {
 }
 
 // aside runs an errand to its end, since a filter need not wait for the answer, and will not ask again.
-func (s *Scanner) aside(w http.ResponseWriter, log *slog.Logger, what string, run errand) {
+func (s *Scanner) aside(w http.ResponseWriter, r *http.Request, log *slog.Logger, what string, prepare func(client.Reporter) errand) {
+	by, refused := reporterOf(r, log)
+	run := func(context.Context) (string, error) { return "", refused }
+	if refused == nil {
+		run = prepare(by)
+	}
 	if s.errands.Add(1) > maxErrands {
 		run = func(context.Context) (string, error) { return "", errors.New("too many are waiting for the node") }
 	}

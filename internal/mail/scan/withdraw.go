@@ -58,5 +58,5 @@ func Withdrawn(ended []client.LocalReport) string {
 }
 
 func (s *Scanner) takeWithdrawal(w http.ResponseWriter, r *http.Request, log *slog.Logger) {
-	s.aside(w, log, "withdrawal", s.prepareWithdrawal(r.Body, reporterOf(r.Header)))
+	s.aside(w, r, log, "withdrawal", func(by client.Reporter) errand { return s.prepareWithdrawal(r.Body, by) })
 }
