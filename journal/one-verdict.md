@@ -27,7 +27,7 @@ A withdrawal brings mail back while stale, unless the node remembers a listing o
 
 ## Times
 
-One machine that ran nothing else, the commit before and this one in turn, seven runs each. These are medians in µs, with the range.
+One machine that ran nothing else, the code before and after in turn, seven runs each. These are medians in µs, with the range.
 
 | in the node | before | after |
 |---|--:|--:|
@@ -36,3 +36,6 @@ One machine that ran nothing else, the commit before and this one in turn, seven
 | `POST /v1/mail` with traits, among 100,000 past listings | 381 (356 to 420) | 384 (379 to 590) |
 
 A first version passed the message and its plans by value, and took 490 against 433 for the last of these, in three runs.
+
+Through the real programs (`BenchmarkMessage`, medians of seven runs in ms), a new message took 2.94 before and 2.89 after by the milter, and 1.45 and 1.44 by the scan port. A listed one took 2.42 and 2.47, and 1.17 and 1.15.
+An earlier trial of four runs, against an older commit and on a busier host, had the milter a tenth slower. Asking for the recipients' transports was suspected, and made no difference.

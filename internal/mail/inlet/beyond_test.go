@@ -201,3 +201,19 @@ func TestAStaleNodeKeepsABurstInItsBacklog(t *testing.T) {
 		}
 	})
 }
+
+func TestAMemberThatWaitsToReturnAnswersChecksAndKeepsThem(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBusy(t, dir)
+		b.node.With(func(clock.Time, peer.Machine) { b.node.refusal = peer.ErrNoEpoch })
+		began := time.Now()
+		if v, _, err := b.check(10); err != nil || !v.Remembered || v.Uncounted || time.Since(began) > 0 {
+			t.Errorf("after %v it has %+v, %v", time.Since(began), v, err)
+		}
+		time.Sleep(time.Hour)
+		if got := b.relieve(); !slices.Equal(got, []evidence.Item{item(10)}) {
+			t.Errorf("the peer got %v", got)
+		}
+	})
+}
