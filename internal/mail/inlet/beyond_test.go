@@ -183,3 +183,37 @@ func TestACheckWithinTheRateWaitsForTheLog(t *testing.T) {
 		})
 	}
 }
+
+func TestAStaleNodeKeepsABurstInItsBacklog(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBusy(t, dir)
+		b.node.With(func(clock.Time, peer.Machine) { b.node.standing = peer.Standing{} })
+		const checks = maxQueued + 100
+		for i := range checks {
+			if v, atOnce, err := b.check(10 + i); v.Stale == "" || !atOnce || err != nil {
+				t.Fatalf("check %d: %+v, at once: %v, %v", i, v, atOnce, err)
+			}
+			synctest.Wait()
+		}
+		if waiting, dropped := b.Trouble(); waiting != checks-1 || !dropped.IsZero() { // The first waits for the peer.
+			t.Errorf("%d are waiting, and one was dropped at %v", waiting, dropped)
+		}
+	})
+}
+
+func TestAMemberThatWaitsToReturnAnswersChecksAndKeepsThem(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		b := newBusy(t, dir)
+		b.node.With(func(clock.Time, peer.Machine) { b.node.refusal = peer.ErrNoEpoch })
+		began := time.Now()
+		if v, _, err := b.check(10); err != nil || !v.Remembered || v.Uncounted || time.Since(began) > 0 {
+			t.Errorf("after %v it has %+v, %v", time.Since(began), v, err)
+		}
+		time.Sleep(time.Hour)
+		if got := b.relieve(); !slices.Equal(got, []evidence.Item{item(10)}) {
+			t.Errorf("the peer got %v", got)
+		}
+	})
+}
