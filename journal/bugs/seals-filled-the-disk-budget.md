@@ -6,7 +6,7 @@ Two liars streamed true claims and named them in seals. The shelves grew past ha
 
 **Cause.** A seal's row was taken off its link's debt before its holder's share of the disk was asked. So even rows that the share refused were forgiven.
 
-**Fix.** A row is forgiven only once the share has paid for it. The same run now levels off at about half of the budget.
+**Fix.** A row is forgiven only once the share has paid for it. The same run now stays at 526 MiB for 15 minutes, and mail is taken and listed.
 
 The finder's two leads were true too, and Asks alone filled a disk in a simulation. An Ask's reports were all judged against the allowance before any was counted, and every old shelf had an allowance that no budget paid for. They now count as they are judged, and on a half-full disk a late one takes its holder's share.
 
