@@ -2,6 +2,7 @@ package list
 
 import (
 	"slices"
+	"strings"
 
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -36,6 +37,16 @@ func (l *List) rank(e Entry) int {
 func (l *List) noteAwaited(k key, e Entry) {
 	if before, _ := l.best(k, 0); l.rank(e) > l.rank(before) {
 		l.awaited.add(e.Item)
+	}
+}
+
+// noteUncovered takes an item that is no longer shown as it was. An entry that only made that status last is now awaited.
+func (l *List) noteUncovered(k key, was, is Entry) {
+	if l.rank(was) <= l.rank(is) {
+		return
+	}
+	if held, _ := l.best(k, 0); l.rank(held) > l.rank(is) {
+		l.awaited.add(evidence.Item(strings.Clone(string(k.item)))) // Or it would keep its table's memory.
 	}
 }
 

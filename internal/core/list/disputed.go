@@ -44,6 +44,7 @@ func (l *List) Withdraw(entries []Entry, others *List) {
 	}
 	for _, item := range slices.Sorted(maps.Keys(before)) {
 		if after, listed := l.bestShown(keyOf(item)); after != before[item] {
+			l.noteUncovered(keyOf(item), before[item], after)
 			if l.changed(after); !listed {
 				l.items--
 			}

@@ -46,3 +46,20 @@ func TestAHigherCountThatProlongsNothingIsNotHeld(t *testing.T) {
 		t.Errorf("it is %+v", e)
 	}
 }
+
+func TestAHeldEntryIsAwaitedOnceTheShownOneHasGone(t *testing.T) {
+	for name, lose := range map[string]func(*list.List, list.Entry){
+		"it expires":      func(l *list.List, _ list.Entry) { l.Expire(2) },
+		"it is withdrawn": func(l *list.List, e list.Entry) { l.Withdraw([]list.Entry{e}, list.New()) },
+	} {
+		l, first := list.New(), list.Entry{Item: rulestest.Item(1), Count: 4, CountedIn: 1}
+		l.Expire(1)
+		l.Add(first, list.Entry{Item: rulestest.Item(2), Count: 4, CountedIn: 1})
+		l.Hold(list.Entry{Item: first.Item, Count: 4, CountedIn: 4})
+		cursor := l.AwaitedCursor()
+		lose(l, first)
+		if got, _ := l.Awaited(cursor); len(got) != 1 || got[0] != first.Item {
+			t.Errorf("%s, and %v are awaited", name, got)
+		}
+	}
+}
