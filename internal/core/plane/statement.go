@@ -64,6 +64,9 @@ func (s Statement) Under(r *roster.Roster) Era {
 	return e
 }
 
+// rebootedLast says that the peer's latest doubt is of a reboot, and not of a loss that it knows of.
+func (s Statement) rebootedLast() bool { return s.Rebooted > s.Lost }
+
 // Pack returns its form on the wire, and in the store's state.
 func (s Statement) Pack() []byte { return s.pack(nil) }
 
@@ -97,6 +100,8 @@ type committee struct {
 	eras []Era
 	// stayed is how many of them have caught up since their last start, reboot or cut.
 	stayed int
+	// rebooted is how many may run from snapshots, for all that they know.
+	rebooted int
 	// lost is the first epoch that none of their losses has touched.
 	lost uint64
 }
@@ -110,6 +115,9 @@ func (p *Plane) committeeOf(h hearing, v *rules.Version, index int) committee {
 			if e.Away == 0 && e.Doubt == 0 {
 				c.stayed++
 			}
+			if e.Doubt > p.floor() && s.rebootedLast() {
+				c.rebooted++
+			}
 			e.Away = p.away(e)
 			c.eras, c.lost = append(c.eras, e), max(c.lost, s.Lost)
 		}
@@ -122,9 +130,9 @@ func (p *Plane) away(e Era) uint64 { return lo.Ternary(e.Away+awayEpochs <= p.no
 
 func (c committee) whole() bool { return len(c.eras) == c.size }
 
-// sure says whether doubts can be ignored: what any disk still has is then heard, or an honest disk that is no snapshot.
+// sure says whether doubts can be ignored: an honest disk that is no snapshot is then heard, or all disks are, and too few for a receipt may be snapshots.
 func (c committee) sure() bool {
-	return c.whole() || 3*c.stayed > c.size
+	return 3*c.stayed > c.size || c.whole() && 2*c.rebooted <= c.size
 }
 
 // unbroken says whether absences can be ignored. If all have started again, anything may have happened to their disks.
@@ -169,7 +177,7 @@ func (p *Plane) savedFrom(h hearing, v *rules.Version, s scope) (saved uint64) {
 		c := p.committeeOf(h, v, index)
 		saved = max(saved, min(c.vouches(ownOf), lo.Ternary(c.whole(), steady, Never)))
 	}
-	if s.handed && saved > p.floor() {
+	if s.handed && saved > p.floor() && !p.slowRowsWait() {
 		return min(saved, p.stoodBy(h, v))
 	}
 	return saved
@@ -192,7 +200,25 @@ func (p *Plane) covers(h hearing, version, needed uint64, scopeOf func(*rules.Ve
 		if version == 1 {
 			inherited = 0
 		}
+		inherited = max(inherited, p.passedOverBy(v))
 		best = min(best, max(saved, inherited))
 	}
 	return best
+}
+
+// passedOverBy returns the first epoch from which a version has inherited all that counts now. It was dealt no report that it did not accept.
+func (p *Plane) passedOverBy(v *rules.Version) uint64 {
+	now := p.seat.Rules
+	added := lo.Without(now.Policy().Schemes, v.Policy().Schemes...)
+	for later := v; (len(added) > 0 || now.Rate() > v.Rate()) && later.Roster.FromEpoch+pastMargin > p.floor(); {
+		earlier := p.rulesOf(later.Roster.Version - 1)
+		if earlier == nil {
+			break
+		}
+		if lo.Some(earlier.Policy().Schemes, added) || min(earlier.Rate(), now.Rate()) > v.Rate() {
+			return later.Roster.FromEpoch + pastMargin
+		}
+		later = earlier
+	}
+	return 0
 }

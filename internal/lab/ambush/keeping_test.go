@@ -166,13 +166,6 @@ func TestAllSignAgainWhereNoReportIsLost(t *testing.T) {
 				k.wantAllToSign(k.kept, 1)
 			}
 		},
-		"all but one of each are wiped just before a version": func(k *keeping) {
-			wiped := slices.Concat(k.keepers(0)[:6], k.keepers(1)[:6])
-			k.announceVersion()
-			k.runInto(k.latest.Roster.FromEpoch-1, 0)
-			k.lose(wiped...)
-			k.runEpochs(1)
-		},
 		"the old keepers are away over a version": func(k *keeping) {
 			away := k.keepers(0, 1)
 			k.kill(away...)
@@ -197,6 +190,8 @@ func TestAllSignAgainWhereNoReportIsLost(t *testing.T) {
 			k.reboot(k.Roster.IDs()...)
 			k.runEpochs(1)
 			k.reseed()
+			k.wantNoneLow(2, 1)
+			k.trustDisksOnce()
 		},
 		"a fifth are away over three versions": func(k *keeping) {
 			k.kill(span(0, 8)...)
@@ -271,7 +266,26 @@ func TestARebootedKeeperDoesNotVouchForItself(t *testing.T) {
 	k.wantNoneLow(10, 2)
 	k.reboot(k.Roster.IDs()...)
 	k.wantNoneLow(3, 2)
+	k.trustDisksOnce()
+	k.wantNoneLow(1, 2)
 	k.wantAllToSign(k.kept, 2)
+}
+
+// The two that are left see just what they would if the rest had been cut off for a moment, and had saved a report: see wipeAfterACut.
+func TestAWipeOfNearlyAllKeepersLosesNoReportAndIsWarnedOf(t *testing.T) {
+	k := newKeeping(t, 42)
+	wiped := slices.Concat(k.keepers(0)[:6], k.keepers(1)[:6])
+	k.announceVersion()
+	k.runInto(k.latest.Roster.FromEpoch-1, 0)
+	k.lose(wiped...)
+	k.runEpochs(1)
+	k.wantNoneLow(4, 1)
+	got := k.tally(k.asker(), k.kept, k.epoch())
+	for _, id := range k.Roster.IDs() {
+		if s := k.status(id); got.Count != 1 || s.CatchingUp || !got.Majority && s.LostUntil == 0 {
+			t.Errorf("the count is %d (by a majority: %v); peer %d is catching up: %v, and warns until epoch %d", got.Count, got.Majority, id, s.CatchingUp, s.LostUntil)
+		}
+	}
 }
 
 // Nobody can know that the four saved nothing before their wipe: see TestKeepersThatWereDownDuringAWipeHideNoLoss.
@@ -442,5 +456,51 @@ func TestASchemeThatIsDroppedCountsNoMore(t *testing.T) {
 	})
 	k.runEpochs(1)
 	k.wantAllToSign(stamped, 0)
+	k.wantAllToSign(k.kept, 1)
+}
+
+// Nobody is dealt a claim while claims are out, and rows are released meanwhile. The holders are gone when claims are back.
+func TestASchemeThatComesBackHasLostNoReport(t *testing.T) {
+	for _, peers := range []int{7, 21} {
+		t.Run(fmt.Sprint(peers), func(t *testing.T) {
+			k := newKeeping(t, peers)
+			items := k.newClaims(6)
+			for _, item := range items {
+				k.save(item, 1, 2)
+				k.save(k.item(evidence.Stamp), 3) // Those are released.
+			}
+			accept := func(schemes ...string) {
+				k.reseed(func(d *roster.Draft) { d.ChangePolicy(k.Genesis).Schemes = schemes })
+			}
+			accept("stamp")
+			k.runEpochs(16)
+			k.kill(1, 2)
+			accept("stamp", "claim")
+			for _, item := range items {
+				if got := k.tally(k.asker(), item, k.epoch()); got.Majority && got.Count != 2 {
+					t.Errorf("a tally that is not stale has %d of 2 holders", got.Count)
+				}
+			}
+			k.runEpochs(3)
+			for _, item := range items {
+				if got := k.tally(k.asker(), item, k.epoch()); got.Count != 2 || peers == 7 && !got.Majority {
+					t.Errorf("in the end a tally has %d of 2 holders (by a majority: %v)", got.Count, got.Majority)
+				}
+			}
+		})
+	}
+}
+
+// The version in between has inherited all that it accepts. Only the first one's keepers have the claim, and they are away.
+func TestNobodyVouchesForClaimsOnTheWordOfAVersionThatTookNone(t *testing.T) {
+	k := newKeeping(t, 42)
+	away := k.keepers(0, 1)
+	k.reseed(func(d *roster.Draft) { d.ChangePolicy(k.Genesis).Schemes = []string{"stamp"} })
+	k.runEpochs(4)
+	k.kill(away...)
+	k.reseed(func(d *roster.Draft) { d.ChangePolicy(k.Genesis).Schemes = []string{"stamp", "claim"} })
+	k.wantWholeOrStale(4, k.kept, []roster.ID{k.holder}, k.asker())
+	k.restart(away...)
+	k.runEpochs(3)
 	k.wantAllToSign(k.kept, 1)
 }
