@@ -17,6 +17,8 @@ One condition ends a hand-over: half of every present committee has inherited an
 | Give up an epoch after the mates have dealt | The first trial. Full machines put their visits off for longer than that, and so can a slow committee elsewhere |
 | **Give up once nothing has moved for an epoch, and then warn** | Kept. A liar can add an epoch once with its Level and once as an heir, and can claim to deal for twelve epochs. That matters only where the honest members cannot end the hand-over |
 
+That alone kept five members with empty disks unready for an epoch, though all had heard each other, and failed `TestAMemberThatIsNobodysNeighbourFetchesTheRosters`. A member now gives up at once if every former member has given it all, and it still cannot inherit.
+
 The first trial also took only a member that had joined with this very version for new. One that joined with the last, and had yet to inherit under that, was ready at once.
 
 In that trial, folders of 255bbc7b that were stopped during a hand-over opened whole and were refilled. No test was loosened. Its scripts for O300, H304, U234, H305, W307 and O304 all passed, and U233's was wrong in two runs of four.
