@@ -43,6 +43,9 @@ Entries on the first protocol say *lane* for path, *bundle* for batch, *editor* 
 | [shelves](shelves.md) | the store of reports: our own files against Pebble, what a crash leaves, and the importer |
 | [event-time](event-time.md) | a report is true for ever, so a prover keeps no debts |
 | [vouching](vouching.md) | when a tally may say that it lacks nothing |
+| [the-end-of-a-hand-over](the-end-of-a-hand-over.md) | when a rebuilt member is ready, and when rows may be released |
+| [resends](resends.md) | why a saved report is sent again, and what that costs |
+| [rules-of-their-own-time](rules-of-their-own-time.md) | which rules and keys judge an old report |
 | [old-cases-under-streams](old-cases-under-streams.md) | five cases with no test, tried again, and why two are no longer listed |
 | [what-a-version-moves](what-a-version-moves.md) | why each version deals all seats anew, and how long shelves last |
 | [an-even-hand-over](an-even-hand-over.md) | why a version's rows move at an even pace, and how no listing waits for them |
@@ -55,6 +58,7 @@ Entries on the first protocol say *lane* for path, *bundle* for batch, *editor* 
 
 | Listing | |
 |---|---|
+| [what-has-been-listed](what-has-been-listed.md) | notes of lapsed entries are refilled from the heads' summaries |
 | [second-protocol](second-protocol.md) | why the first was replaced, and by what |
 | [seed](seed.md) | dropping the beacon, and sizes that follow the roster |
 | [popular-and-reported](popular-and-reported.md) | why claims are the default, with two statuses; and stamps need several sources |
@@ -88,6 +92,8 @@ Entries on the first protocol say *lane* for path, *bundle* for batch, *editor* 
 
 | Speed, overload and storage | |
 |---|---|
+| [the-collapse](the-collapse.md) | six reasons why full machines stay down, and eleven patches |
+| [one-budget](one-budget.md), [one-budget-attacked](one-budget-attacked.md) | the design that is to end that. It is not built |
 | [where-the-time-goes](where-the-time-goes.md) | the main job, phase by phase, beside the limits of the hardware |
 | [thousand](thousand.md) | how many peers one machine carries, what stops it, and what liars cost |
 | [write-convoy](write-convoy.md) | why syncs take seconds on a full machine, a thread for them that did not help, and the ring |
@@ -122,6 +128,8 @@ Entries on the first protocol say *lane* for path, *bundle* for batch, *editor* 
 
 | Mail and operators | |
 |---|---|
+| [one-verdict](one-verdict.md) | one function weighs the allow list, clearings and all evidence |
+| [local-users](local-users.md) | telling a machine's users apart |
 | [accepted-mail](accepted-mail.md) | how a node hears that mail was finally accepted, and how a header survives a content filter |
 | [beside-other-software](beside-other-software.md) | whose `Received` line is believed; a log that nothing waits for; ten faults that came of trusting defaults |
 | [saved-files](saved-files.md) | reading files and mailboxes as people save them, and which libraries do it |
@@ -143,6 +151,8 @@ Entries on the first protocol say *lane* for path, *bundle* for batch, *editor* 
 
 | Checking it | |
 |---|---|
+| [at-255bbc7b](at-255bbc7b/README.md) | the testers' reports on that release, its runs at full size, and what was decided |
+| [tests-that-were-not-true](tests-that-were-not-true.md) | marks that could hide failures, and scenes that played no fault |
 | [lab](lab.md) | addresses, partitions and costs on one machine |
 | [ci-side-by-side](ci-side-by-side.md) | timed tests on their own cores, and simulations in the time that is left |
 | [scenes](scenes.md) | one driver for the ambushes, with messages named by purpose; how the port was checked |

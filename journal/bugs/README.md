@@ -6,14 +6,18 @@ Each file tells how a bug was found, its cause, and what was done about it. Sear
 
 | code | bug |
 |---|---|
-| Y90, U260 | [Members that had lost their disks listed items again](lost-disks-listed-items-again.md) |
+| K312, K344 | [A bystander's word was too easily taken](a-bystanders-word-was-too-easily-taken.md) |
+| V310, V311 | [A cut leaves some mail unsaved](a-cut-leaves-some-mail-unsaved.md) |
+| K308 | [A filter hides a late second wave](a-filter-hides-a-late-wave.md) |
+| P5 | [A general reboot hid a return to snapshots](a-general-reboot-hid-snapshots.md) |
+| K305 | [A listing that lapsed in an outage was never shown](a-listing-that-lapsed-in-an-outage-was-never-shown.md) |
+| W402, W403 | [A lying source can name any holder](a-lying-source-named-any-holder.md) |
+| K313 | [Reports that were `taken` were dropped beyond 20,000](taken-reports-were-dropped.md) |
 | C280, C281, C282 | [What runs across machines found](../streams-across-machines.md) |
 | U261 | [A new key misses the claims of a lost disk](a-new-key-misses-the-claims-of-a-lost-disk.md) |
-| S280, S281, S282 | [What a soak found in the plane of streams](../long-soak-fourth.md) |
+| S281, S282 | [What a soak found in the plane of streams](../long-soak-fourth.md) |
 | U234 | [An unfinished hand-over left tallies stale](an-unfinished-hand-over-left-tallies-stale.md) |
-| U250 | [Without Dovecot's recipe, a sweep moves rescued mail](../sweep.md) |
 | K213 | [A bare majority waits after a reboot](../mending-the-handover.md) |
-| U49 | [A member that reaches only liars signs a low count](../open-wrong-answers.md) |
 | N27, U29 | [Floods held items up in a large network](floods-held-items-up-in-a-large-network.md) |
 | J210, J220, J221, M210 | [The plane of streams mends no wiped committee, and floods grow its heap](two-gaps-in-the-plane-of-streams.md) |
 | L62, U39 | [The test of roster changes asked for a recount before it was due](a-test-asked-for-a-recount-too-soon.md) |
@@ -124,6 +128,82 @@ These were closed, or went with the first counting plane, so a file may still ca
 
 | code | bug |
 |---|---|
+| K340 | [A `Bcc` stayed while the milter was down](a-bcc-stayed-while-the-milter-was-down.md) |
+| J220 | [A brief cut hid the loss of a saved report](a-brief-cut-hid-a-wiped-report.md) |
+| O303 | [A changed byte in a shelf crashed the node](a-changed-byte-crashed-the-node.md) |
+| S280 | [A cut that moved ended `stale`](a-cut-that-moved-ended-stale.md) |
+| K306 | [A proof that juries kept dropping was given up](a-dropped-proof-was-given-up.md) |
+| O402 | [One start with a fast clock deleted a site's kept mail and its week of records](a-fast-clock-deleted-the-sites-mail.md) |
+| Z304, X308 | [A rescue to a folder named Robin withdrew nothing](a-folder-named-robin-was-trash.md) |
+| X317 | [A full disk stopped `why`](a-full-disk-stopped-why.md) |
+| C303 | [A hint of the site's own hid from `watch` that the node was stale](a-hint-hid-a-stale-node.md) |
+| W302 = H300 | [A late listing never lapsed once the bar had risen](a-late-listing-never-lapsed.md) |
+| O403 | [A log that was newer than the rosters crashed every start](a-log-newer-than-the-rosters-crashed-every-start.md) |
+| U49 | [A member that reached only lying mates signed too low a count](a-member-among-liars-signed-a-low-count.md) |
+| | [A past campaign froze the core](a-past-campaign-froze-the-core.md) |
+| C304, C305 | [A reported phish of cleared mail stayed cleared](a-phish-hid-behind-a-clearing.md) |
+| Q300 | [A pile of one item's claims stalled members](a-pile-of-claims-stalled-members.md) |
+| C402 | [Behind a proxy, the milter kept no mail while its node was down](a-proxys-error-dropped-mail.md) |
+| O300, H304, L305 | [A rebuilt member was ready without the window](a-rebuilt-member-was-ready-without-the-window.md) |
+| V301 = U240 = K343 | [A receipt from liars ended a report's delivery](a-receipt-ended-delivery.md) |
+| O400 | [A relay that left and joined with a new key counted twice](a-relay-with-a-new-seat-counted-twice.md) |
+| K302 | [A repeated listing had the least count](a-repeated-listing-had-the-least-count.md) |
+| W304 = H303 | [A restart forgot late mail that waited for its proof](a-restart-forgot-late-mail.md) |
+| W305, C302, H301 | [A saved report was called pending](a-saved-report-was-called-pending.md) |
+| W401 | [A scheme that was voted out and in again had lost saved reports](a-scheme-that-came-back-had-lost-reports.md) |
+| Z305 | [A site that left a network had no node](a-site-that-left-had-no-node.md) |
+| Z312 | [At a stale node a withdrawal brought nothing back](a-stale-node-kept-mail-in-junk.md) |
+| C403, C405 | [A stale node dropped the digests of a burst](a-stale-node-left-its-backlog-unused.md) |
+| Z306 | [A trial in the manual deleted a site's reports](a-trial-deleted-a-sites-reports.md) |
+| W301, W306, W404 | [A vote listed expired rare mail](a-vote-listed-expired-rare-mail.md) |
+| Z300, Z301 | [`connect postfix --undo` broke later edits](an-undo-broke-later-edits.md) |
+| Z303 | [`report --undo FILE` left a newsletter spam](an-undo-missed-other-copies.md) |
+| V302 | [An unreadable shelf stopped counting, while mail was still confirmed](an-unreadable-shelf-stopped-counting.md) |
+| O304 | [An upgrade during a hand-over left tallies stale](an-upgrade-during-a-hand-over-left-tallies-stale.md) |
+| K337, K339 | [Any local user was the operator](any-local-user-was-the-operator.md) |
+| W308 | [Saved claims vanished seven versions after tickets began](claims-vanished-once-tickets-began.md) |
+| C308 | [`clear` blamed the disk for a cut](clear-blamed-the-disk.md) |
+| C300 | [Cleared mail was marked again while its node was stale](cleared-mail-scored-while-stale.md) |
+| X302, X303 | [`connect postfix` changed what it had not read](connect-changed-what-it-had-not-read.md) |
+| X314, X315 | [`connect` misjudged a running Postfix](connect-misjudged-a-running-postfix.md) |
+| X301, Z310 | [`connect postfix` overrode a site's settings](connect-overrode-a-sites-settings.md) |
+| X304, Z311, X305 | [`connect` and `doctor` vouched for a header that they had not seen](connect-vouched-for-a-header-it-had-not-seen.md) |
+| V303 | [A node refused mail while its disk was full of expired shelves](expired-shelves-filled-the-disk.md) |
+| Q302 | [Forged names lifted the limit on floods](forged-names-lifted-the-flood-limit.md) |
+| Q301 | [One liar buried a campaign with forgeries](forgeries-buried-a-campaign.md) |
+| | [Forgeries took a seal's turn](forgeries-took-a-seals-turn.md) |
+| L301 | [Idle nodes refused all mail](idle-nodes-refused-all-mail.md) |
+| W400 | [Kept stamps of a retired source backed a node up](kept-stamps-of-a-retired-source-backed-a-node-up.md) |
+| | [Liars who left and returned reached the bar](liars-who-returned-reached-the-bar.md) |
+| Y90 | [Members that had lost their disks listed items again](lost-disks-listed-items-again.md) |
+| V300 | [Lying mates kept members from fetching reports](lying-mates-pinned-wants.md) |
+| W300, C307, H306 | [Mail of a dropped member listed nothing](mail-of-a-dropped-member-listed-nothing.md) |
+| U233 | [Members that went back from spare machines signed low counts](members-that-failed-back-signed-low-counts.md) |
+| W307 | [Members that missed a hand-over left tallies stale](members-that-missed-a-hand-over-left-tallies-stale.md) |
+| H305 | [Mended wipes made tallies stale at each version](mended-wipes-made-tallies-stale-at-each-version.md) |
+| W303 = H302 = O302 | [Newcomers listed the whole window again](newcomers-listed-the-window-again.md) |
+| X313 | [One odd address kept all recipients from being counted](one-odd-address-hid-all.md) |
+| X307, Z313 | [A site's own mail was counted as bulk there](outgoing-mail-was-bulk.md) |
+| K320 | [Wanted posts to a list were marked at a site](posts-to-a-list-were-marked.md) |
+| C306 | [Pyzor said OK for digests that it never saved](pyzor-confirmed-unsaved-digests.md) |
+| K329, K349 | [Root left folders to itself](root-left-folders-to-itself.md) |
+| Q303 | [Liars' seals filled the disk budget](seals-filled-the-disk-budget.md) |
+| X310 | [`setup` garbled the milter's options](setup-garbled-the-milters-options.md) |
+| C400 | [Connections that asked nothing shut the API](silent-connections-shut-the-api.md) |
+| C401 | [A filter's spam reports took all the scan port's places](spam-reports-crowded-out-scans.md) |
+| X300 | [A sweep moved a letter in an account that was a copy of another](sweep-confused-copied-accounts.md) |
+| Z302, X306 | [A sweep moved the mail of a sender who had been allowed](sweep-moved-allowed-senders.md) |
+| U250 | [Without Dovecot's recipe, a sweep moved mail that its reader had fetched from Junk](sweep-moved-rescued-mail.md) |
+| X312 | [A user with Junk.Old and no Junk was never swept](sweep-took-a-parent-for-junk.md) |
+| C404 | [`/v1/certified` missed a campaign that was listed again as its entry expired](the-certified-feed-missed-a-relisting.md) |
+| C309 | [The milter deleted kept mail that a cut had held up](the-milter-dropped-held-up-mail.md) |
+| X311 | [The milter exited when descriptors ran out](the-milter-exited-without-descriptors.md) |
+| U272 | [The old policy made listings after it had ended](the-old-policy-outlasted-its-version.md) |
+| X309 | [The site's own hop was taken for the spammer's network](the-sites-hop-was-the-spammer.md) |
+| Z307 | [One reported spam in seven could never be `spam`](unread-mail-could-not-be-spam.md) |
+| C301 | [`watch` missed copies of the site's own spam](watch-missed-copies-of-own-spam.md) |
+| X316 | [`why` invented a count](why-invented-recipients.md) |
+| Z308 | [`why` gave the wrong reason for a swept message](why-left-out-later-reports.md) |
 | U231 | [A low count outlasted the right one](a-low-count-outlasted-the-right-one.md) |
 | | [A member with a failed disk was a witness](a-member-with-a-failed-disk-was-a-witness.md) |
 | U3 | [Members that saw no sign of late mail forgot its other reports](members-saw-no-sign-of-late-reports.md) |
