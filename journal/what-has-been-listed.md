@@ -65,5 +65,6 @@ Meanwhile the member proves no closed epoch but for reports that it has just sig
 ## The invariant in the tests
 
 Every scene and every simulation now ends by checking it. A scene that still owes an item is healed, and has six epochs. A simulation cannot go on, so it judges an item only if its last three epochs were well.
+At first that meant only that they had no outage or declared overload. `TestEachLimitSlowsTheNetwork` starves its machines to the end without declaring it, and so failed. Most peers must now have been current too, and the rest is printed as unjudged.
 
 In one run of the scenes, 795 worlds had items to judge. They listed about 72,000, and none was missing or repeated. About 13,000 more had enough copies but too few saved when their scenes ended, and went unjudged. So did the repeats of about 10,000 of which liars may have made copies. The audit found no new bug. `TestTheAuditFindsWhatIsPlanted` shows that it can.

@@ -43,6 +43,7 @@ func Account(h *history.History) Owed { return newRun(h).account() }
 
 func (r *run) account() (o Owed) {
 	shown := lo.GroupBy(r.showings(), func(s showing) history.ItemID { return s.Item })
+	well := r.endedWell()
 	listed := lo.GroupBy(r.commonEntries(), func(c common) history.ItemID { return c.Item })
 	for item := range history.ItemID(len(r.Items)) {
 		if r.recipients(item) < r.needed {
@@ -58,7 +59,7 @@ func (r *run) account() (o Owed) {
 				o.Broken = append(o.Broken, why)
 			}
 		case r.newWindow(item, takings).crowded(r.needed) == nil:
-		case r.hadTime(item, takings):
+		case well && r.hadTime(item, takings):
 			o.Broken = append(o.Broken, fmt.Sprintf("%s was confirmed by %s, and never listed",
 				r.name(item), some(sorted(lo.Map(takings, func(a history.Answer, _ int) int { return a.Peer })))))
 		default:
@@ -68,15 +69,35 @@ func (r *run) account() (o Owed) {
 	return o
 }
 
-// hadTime reports whether enough of an item's reports outlasted the faults, and the last epochs had none that could hold them up.
+func (r *run) lastEpochs() (from, to Time) {
+	return r.watched - settleEpochs*r.Header.Epoch, r.watched - 1
+}
+
+// endedWell reports whether the last epochs had no outage, and most peers were current in them. A run may starve its machines without declaring an overload.
+func (r *run) endedWell() bool {
+	from, to := r.lastEpochs()
+	a := r.newAudience()
+	for _, t := range r.feed.turns {
+		if t.at > to {
+			break
+		}
+		if t.at > from && 2*a.current <= a.reachable {
+			return false
+		}
+		a.take(t)
+	}
+	return 2*a.current > a.reachable && !r.reach.unchecked.touches(from, to)
+}
+
+// hadTime reports whether enough of an item's reports were there before the last epochs, and outlasted the faults.
 func (r *run) hadTime(item history.ItemID, takings []history.Answer) bool {
-	from, to := r.watched-settleEpochs*r.Header.Epoch, r.watched-1
+	from, to := r.lastEpochs()
 	_, loud := r.loudUntil[item]
 	lasting := lo.Filter(takings, func(a history.Answer, _ int) bool {
 		whole := !r.reach.out[a.Peer].touches(from, to) && !r.reach.wipes[a.Peer].touches(a.Sent, to)
 		return a.Received < from && (whole || r.tenure[a.Peer].To > to && r.keptFor(item, a, a.Received, to))
 	})
-	return !loud && !r.reach.unchecked.touches(from, to) && r.newWindow(item, lasting).crowded(r.needed) != nil
+	return !loud && r.newWindow(item, lasting).crowded(r.needed) != nil
 }
 
 // findRepeat describes an entry that adds nothing to one which most honest peers had long shown, or returns "".
