@@ -1,4 +1,4 @@
-# Any local user was the operator (K337, K339)
+# Any local user was the operator (K337, K339, X400)
 
 **Found by** a model that read the manual, and had not written it.
 
@@ -10,6 +10,6 @@
 
 **Cost.** The README's `report` and `send` take `sudo`. Mail software under an unusual name must be added to the group. The units lose `PrivateUsers`, and gain netlink. Each connection takes one more query of the kernel, 23 µs on crowded cores.
 
-**Left.** Whoever knows a trap's address, or acts with a second user, can still have mail called `spam`. So can `nobody`. Any local user can have a text counted at the scan port, as by mailing it.
+**Left.** Whoever knows a trap's address, or acts with a second user, can still have mail called `spam`. So can `nobody`. Any local user can have a text counted at the scan port, as by mailing it (X404, marked: `TestAnotherLocalUserCannotHaveMailCountedThatNobodyGot`).
 
 **Tests.** `TestAnotherLocalUserCannotReadWhoWroteToWhom` and `TestAnotherLocalUserCannotHaveMailCalledSpam` (`e2e/mail`), and `TestTheKernelNamesAConnectionsUserUntilItIsClosed` (`internal/node/access`).

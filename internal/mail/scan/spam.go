@@ -163,7 +163,7 @@ func (s *Scanner) sendSpam(ctx context.Context, report client.SpamReport) (clien
 const ReporterHeader = "Reporter"
 
 // reporterOf takes a request that names none for a filter's if it has an envelope, and otherwise for a user's.
-func reporterOf(r *http.Request, log *slog.Logger) (client.Reporter, error) {
+func reporterOf(r *http.Request) (client.Reporter, error) {
 	by, user, _ := strings.Cut(r.Header.Get(ReporterHeader), " ")
 	if by == "" && r.Header.Values("Client-IP") != nil {
 		by = client.ByFilter
@@ -172,15 +172,12 @@ func reporterOf(r *http.Request, log *slog.Logger) (client.Reporter, error) {
 	if err != nil {
 		return reporter, &client.Error{Code: http.StatusForbidden, Message: err.Error()}
 	}
-	if user != "" && user != reporter.User {
-		log.Warn("an account speaks only for itself; if it holds many users' mail, add it to the group "+access.OperatorsGroup, "account", reporter.User, "named", user)
-	}
 	return reporter, nil
 }
 
 func (s *Scanner) takeSpam(w http.ResponseWriter, r *http.Request, log *slog.Logger) {
 	var line string
-	by, err := reporterOf(r, log)
+	by, err := reporterOf(r)
 	if err == nil {
 		line, err = s.reportSpam(context.WithoutCancel(r.Context()), r.Body, by, r.Header) // A filter need not wait for the answer.
 	}

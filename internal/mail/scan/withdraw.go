@@ -49,7 +49,7 @@ func Withdrawn(ended []client.LocalReport) string {
 
 func (s *Scanner) takeWithdrawal(w http.ResponseWriter, r *http.Request, log *slog.Logger) {
 	var line string
-	by, err := reporterOf(r, log)
+	by, err := reporterOf(r)
 	if err == nil {
 		line, err = s.Withdraw(context.WithoutCancel(r.Context()), r.Body, by)
 	}

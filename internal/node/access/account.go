@@ -3,14 +3,17 @@ package access
 // This file tells this machine's accounts apart. Loopback alone shows only that a client is on the machine.
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"os"
+	"os/exec"
 	"os/user"
 	"slices"
-	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,12 +29,20 @@ var mailAccounts = []string{"postfix", "Debian-exim", "exim", "stalwart", "_rspa
 // cacheLife is how long a change to the machine's users, groups or addresses may take to be noticed.
 const cacheLife = time.Second
 
+// directoryPatience bounds how long a directory of users can hold a connection up.
+const directoryPatience = time.Second
+
+// firstLentID is where those begin that users may give to their own containers.
+const firstLentID = 100_000
+
 type rank int
 
 const (
 	// An operator is root, the program's own user, a member of the group, or a client that the operator has let in.
 	operator rank = iota
 	mailSoftware
+	// A mailStore is an id with no account. Nobody can log in as that, and Dovecot keeps virtual users under one.
+	mailStore
 	ordinary
 	// unknown has closed its connection, and the kernel then forgets whose that was.
 	unknown
@@ -69,7 +80,7 @@ var errClosed = errors.New("it has closed its connection")
 type machineCache struct {
 	mu        sync.Mutex
 	since     time.Time
-	byUID     map[uint32]Account
+	byUID     map[uint32]func() Account
 	addresses []net.Addr
 }
 
@@ -79,7 +90,7 @@ var machine machineCache
 func (c *machineCache) lock() {
 	c.mu.Lock()
 	if time.Since(c.since) > cacheLife {
-		c.since, c.byUID, c.addresses = time.Now(), map[uint32]Account{}, nil
+		c.since, c.byUID, c.addresses = time.Now(), map[uint32]func() Account{}, nil
 	}
 }
 
@@ -97,17 +108,19 @@ func (c *machineCache) account(uid uint32) Account {
 		return Account{}
 	}
 	c.lock()
-	defer c.mu.Unlock()
-	if _, known := c.byUID[uid]; !known {
-		c.byUID[uid] = lookUp(strconv.FormatUint(uint64(uid), 10))
+	find, known := c.byUID[uid]
+	if !known {
+		find = sync.OnceValue(func() Account { return lookUp(uid) })
+		c.byUID[uid] = find
 	}
-	return c.byUID[uid]
+	c.mu.Unlock()
+	return find()
 }
 
-func lookUp(uid string) Account {
-	u, err := user.LookupId(uid)
+func lookUp(uid uint32) Account {
+	u, err := user.LookupId(fmt.Sprint(uid))
 	if err != nil {
-		return Account{ordinary, "#" + uid}
+		return askDirectory(uid)
 	}
 	groups, _ := u.GroupIds() // What cannot be read grants nothing.
 	if ours, err := user.LookupGroup(OperatorsGroup); err == nil && slices.Contains(groups, ours.Gid) {
@@ -117,6 +130,19 @@ func lookUp(uid string) Account {
 		return Account{mailSoftware, u.Username}
 	}
 	return Account{ordinary, u.Username}
+}
+
+// askDirectory is for an id that /etc/passwd lacks. A static program cannot ask LDAP and the like by itself.
+func askDirectory(uid uint32) Account {
+	const noSuchKey = 2 // See getent(1).
+	ctx, cancel := context.WithTimeout(context.Background(), directoryPatience)
+	defer cancel()
+	line, err := exec.CommandContext(ctx, "/usr/bin/getent", "passwd", fmt.Sprint(uid)).Output()
+	if exit, ended := errors.AsType[*exec.ExitError](err); ended && exit.ExitCode() == noSuchKey && uid < firstLentID {
+		return Account{mailStore, fmt.Sprint("#", uid)}
+	}
+	name, _, _ := strings.Cut(string(line), ":")
+	return Account{ordinary, cmp.Or(name, fmt.Sprint("#", uid))}
 }
 
 // MayOperate returns nil if it may read who wrote to whom, and change what is allowed.
@@ -132,18 +158,20 @@ func (a Account) MayOperate() error {
 
 // MayCount returns nil if its mail may count. That of a client which gave up during a pause must, though it is unknown by then.
 func (a Account) MayCount() error {
-	if a.rank != ordinary {
+	if a.rank != ordinary && a.rank != mailStore {
 		return nil
 	}
 	return a.MayOperate()
 }
 
-// Vouch returns in whose name it may report spam, or take a report back. An ordinary user has one voice, whatever name it gives.
+// Vouch returns in whose name it may report spam, or take a report back. An ordinary user has one voice, and no name but the account's.
 func (a Account) Vouch(claimed client.Reporter) (client.Reporter, error) {
+	asUser := claimed.By == client.ByUser || claimed.By == ""
+	login, _, _ := strings.Cut(claimed.User, "@")
 	switch {
-	case a.rank == mailSoftware && claimed.By != client.ByOperator:
+	case a.rank == mailSoftware && claimed.By != client.ByOperator, a.rank == mailStore && asUser:
 		return claimed, nil
-	case a.rank == ordinary && (claimed.By == client.ByUser || claimed.By == ""):
+	case a.rank == ordinary && asUser && (login == "" || strings.EqualFold(login, a.name)):
 		return client.Reporter{By: client.ByUser, User: a.name}, nil
 	}
 	return claimed, a.MayOperate()
