@@ -4,10 +4,12 @@ package plane
 // committee or at its holder's, so the peers of those that were in touch all along have that: see journal/vouching.md.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/samber/lo"
 
+	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -35,18 +37,22 @@ func (p *Plane) keepersFail(item evidence.Item) bool {
 // diskIsOut says that the peer may take no more reports. It then misses as much as if it were away.
 func (p *Plane) diskIsOut() bool {
 	_, failure := p.Disk.Durable()
-	return failure != nil || p.takes(spent) || p.Disk.Syncing(p.now.Mono) > briefAbsence
+	return failure != nil || p.takes(spent) || p.Disk.Syncing(p.now.Mono) > longestSync
+}
+
+// noteReset takes any end of a mate's link for an absence. However soon that is back, it may have had a report saved meanwhile.
+func (p *Plane) noteReset(l *link) {
+	if slices.Contains(p.ending.mates, l.id) {
+		p.ending = ending{}
+	}
+	if l.mate {
+		p.watchMates()
+	}
 }
 
 // watchMates raises Missed while a mate is absent. That may be cut off, and have its reports saved.
 func (p *Plane) watchMates() {
-	e, absent := p.era(), p.diskIsOut()
-	for _, l := range p.streams {
-		absent = absent || l.mate && p.now.Mono > max(l.heardAt, p.adoptedAt)+briefAbsence
-		if l.mate && p.heard(l.id) {
-			l.heardAt = p.now.Mono
-		}
-	}
+	e, absent := p.era(), p.diskIsOut() || !p.hearsAllMates()
 	missed := e.Missed
 	if absent {
 		missed, p.missedAt = Never, p.now.Mono
@@ -63,28 +69,30 @@ func (p *Plane) watchMates() {
 	}
 }
 
-// An ending is the Missed of the last version, while that is withheld. Peers that were cut off in its last seconds can go on
-// saving reports under it, and only their new mates would miss them. So it stands only if all of those are there by some time.
-type ending struct {
-	missed uint64
-	by     time.Duration
+func (p *Plane) hearsAllMates() bool {
+	return lo.EveryBy(p.streams, func(l *link) bool { return !l.mate || l.up && p.heard(l.id) })
 }
 
-// matesHeardAt returns when the mate was last heard that has been silent longest.
-func (p *Plane) matesHeardAt() time.Duration {
-	at := p.now.Mono
-	for _, l := range p.streams {
-		if l.mate {
-			at = min(at, max(l.heardAt, p.adoptedAt))
-		}
+// An ending is the Missed of the last version, while that is withheld. Peers that were cut off in its last seconds can go on
+// saving reports under it. So it stands only once all former mates have been heard since the next began, with no link reset.
+type ending struct {
+	missed uint64
+	mates  []roster.ID // nil unless it waits
+}
+
+// endingOf is for a peer that is about to adopt some version. It has no word if any mate is away just then.
+func (p *Plane) endingOf(next uint64) ending {
+	if !p.seated() || next == p.version() || !p.hearsAllMates() {
+		return ending{}
 	}
-	return at
+	return ending{p.era().Missed, p.seat.Router.Mates}
 }
 
 func (p *Plane) confirmEnding() {
-	greeted := func(l *link) bool { return !l.mate || l.server != nil }
-	if eras := p.statement.Eras; p.ending.missed != Never && p.now.Mono <= p.ending.by && lo.EveryBy(p.streams, greeted) {
-		eras[len(eras)-2].Missed, p.ending.missed = p.ending.missed, Never
+	begun := p.adoptedAt + 2*clock.Skew // by every honest clock
+	heard := func(id roster.ID) bool { return p.Links.Heard(max(p.now.Mono, begun+params.Silence), id) }
+	if eras := p.statement.Eras; p.ending.mates != nil && p.now.Mono >= begun && lo.EveryBy(p.ending.mates, heard) {
+		eras[len(eras)-2].Missed, p.ending = p.ending.missed, ending{}
 		p.saveStatement()
 	}
 }
@@ -111,6 +119,15 @@ func (p *Plane) stoodBy(h hearing, v *rules.Version) (from uint64) {
 	return from
 }
 
+// slowRowsWait says that a neighbour has more of those than the peer has taken. No Level covers them, and a seal may have saved any, far ahead of its stream.
+// Until they have come, the peer neither gives a bystander's word nor takes one.
+func (p *Plane) slowRowsWait() bool {
+	hasRows := func(pg *page) bool { return pg.rows.n > 0 }
+	return slices.ContainsFunc(p.active, func(l *link) bool {
+		return l.follower != nil && slices.ContainsFunc(l.follower.pages[SlowLane], hasRows)
+	})
+}
+
 func (p *Plane) seeksBystander() bool { return p.era().Missed != Never && p.era().steady() > p.floor() }
 
 // pollStreams calls for Levels ever more seldom, since a loss may last for a whole window.
@@ -123,7 +140,7 @@ func (p *Plane) pollStreams() {
 	}
 }
 
-// takeBystander lowers the statement once the whole path is Level. The bystander is all of that path, or any one mate if all are heard.
+// takeBystander lowers the statement once the whole path is Level. The bystander is all of that path, or over a third of the mates if all are heard.
 func (p *Plane) takeBystander(e *Era, floor uint64) {
 	mates := p.matesSince(p.missedAt)
 	if mates.whole() { // They have come back with their disks.
@@ -133,10 +150,14 @@ func (p *Plane) takeBystander(e *Era, floor uint64) {
 	if !whole {
 		return
 	}
+	waits := p.slowRowsWait()
 	seen := func(from func(Era) uint64) uint64 {
 		steady := func(e Era) uint64 { return max(floor, from(e), e.steady()) }
-		byMate, byPath := lo.Min(epochsOf(mates.eras, steady)), lo.Max(epochsOf(path, steady))
-		return min(lo.Ternary(mates.whole(), byMate, Never), lo.Ternary(len(path) > 0, byPath, Never))
+		byMates, byPath := uint64(Never), lo.Ternary(len(path) > 0, lo.Max(epochsOf(path, steady)), Never)
+		if mates.whole() {
+			byMates = slices.Sorted(slices.Values(epochsOf(mates.eras, steady)))[mates.size/3]
+		}
+		return lo.Ternary(waits, Never, min(byMates, byPath))
 	}
 	if e.Own > floor && p.seat.Sizes().Hops == 1 { // Otherwise the path only carries, and has inherited nothing for this committee.
 		e.Past = min(e.Past, seen(pastOf))
