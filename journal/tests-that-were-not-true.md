@@ -13,7 +13,7 @@ No marked test had been hiding anything.
 
 ## Seven scenes
 
-Each had a rule that met no message since the switch to streams, and had been excused with `MayBeIdle`. All pass as they are now staged.
+Each had a rule that met no message since the switch to streams, and had been excused with `MayBeIdle`. All pass as they are now staged. Another model read them, and found that each plays its fault and is at least as strict; the third does so only thinly.
 
 | test | why its rule was idle | now |
 |---|---|---|

@@ -88,3 +88,12 @@ func (v *Version) HadLeft(id roster.ID, epoch uint64) bool {
 	last, _ := lo.Last(v.keysOf(id))
 	return last.until <= epoch
 }
+
+// ReplacedKey returns the last key that a member had before its present one, and the first epoch without it. That is 0 if it has had no other.
+func (v *Version) ReplacedKey(id roster.ID) (key sig.PublicKey, until uint64) {
+	keys := v.keysOf(id)
+	if len(keys) < 2 || keys[len(keys)-1].until != forEver {
+		return key, 0
+	}
+	return keys[len(keys)-2].key, keys[len(keys)-2].until
+}

@@ -1,8 +1,8 @@
-# A vote listed expired rare mail (W301, W306, W404)
+# A vote listed expired rare mail (W301, W306, W404, H402)
 
 **Fixed.** **Found by** a model that had not written the code, on real processes.
 
-**How it showed.** Seven versions after a vote for a longer window, messages that never had two holders in one window were `popular` (W301). After a vote for a lower threshold, so were messages that had been rare for as long as their copies counted (W306). After the fix, another model found the same where a retired source lowered the number that a listing takes (W404).
+**How it showed.** Seven versions after a vote for a longer window, messages that never had two holders in one window were `popular` (W301). After a vote for a lower threshold, so were messages that had been rare for as long as their copies counted (W306). After the fix, another model found the same where a retired source lowered the number that a listing takes (W404), and a third after a vote for `one-source` (H402).
 
 **Cause.** A peer keeps eight rosters, and reports for a week or more. The oldest roster stood for every earlier epoch, and a late proof was asked only for the present threshold.
 

@@ -1,7 +1,7 @@
 package plane
 
 // A member signs its claims anew under a new key. If it has lost its disk, other committees have most of those.
-// So in that version's hand-over it visits every former member, and each also serves it the rows in its name.
+// So in the hand-overs of the next twelve epochs it visits every former member, and each also serves it the rows in its name.
 
 import (
 	"slices"
@@ -10,21 +10,14 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// hasNewKey says whether the version in force has replaced a member's key.
+// hasNewKey says whether a member's key was replaced so lately that the old one can still prove something.
 func (p *Plane) hasNewKey(id roster.ID) bool {
-	v := p.seat.Rules
-	if v.Previous == nil {
-		return false
-	}
-	had, was := v.Previous.Key(id)
-	has, is := v.Roster.Key(id)
-	return was && is && has != had
+	_, until := p.seat.Rules.ReplacedKey(id)
+	return until > 0 && p.now.Epoch < until+releaseEpochs
 }
 
-// Reclaims says whether the peer is getting its claims back. That ends with the old key's right to prove anything.
-func (p *Plane) Reclaims() bool {
-	return p.now.Epoch < p.seat.Rules.Roster.FromEpoch+releaseEpochs && p.statement.Lost > p.floor() && p.hasNewKey(p.seat.Self)
-}
+// Reclaims says whether the peer is getting its claims back.
+func (p *Plane) Reclaims() bool { return p.statement.Lost > p.floor() && p.hasNewKey(p.seat.Self) }
 
 // goesBack says whether a row that a link is not otherwise owed is a claim of its follower's.
 func (p *Plane) goesBack(l *link, t *table, r *row) bool {
@@ -45,7 +38,7 @@ func (p *Plane) takeBack(t *table, r Row, at places) bool {
 }
 
 func (p *Plane) isReclaimed(r evidence.Report) bool {
-	return p.Reclaims() && r.Item.Scheme() == evidence.Claim && p.seat.Rules.RelayOf(r.Holder) == p.seat.Self
+	return r.Item.Scheme() == evidence.Claim && p.statement.Lost > 0 && p.seat.Rules.RelayOf(r.Holder) == p.seat.Self && p.Reclaims()
 }
 
 func (p *Plane) noteReclaimed(t *table, r evidence.Report, marks Marks) {
