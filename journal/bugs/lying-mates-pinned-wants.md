@@ -8,10 +8,10 @@ A liar gave each honest member another true claim. Three more kept naming those,
 
 **Fix.** Each missing name has one record, which outlasts sessions and withdrawals, and counts each link's failures. A link blocks only those that have failed as often, so each is asked once before any is asked twice. Whoever finds a want overdue makes its link slow.
 
-An answer that is not verified no longer has its link shunned, and is only ignored. By reading, an honest link that was asked twice just before a forgery could send one.
+By reading, an honest link that was asked twice just before a forgery could be shunned for its second answer, which was not verified. Each want now counts the answers that are owed from before.
 
-**What lost.** The finder's trial made a link slow when its stream broke. A liar could have dropped the link instead. We also wrote a scene in which liars withdraw their names. It passed without the fix, so we did not keep it.
+**What lost.** We first only ignored answers that were not verified. Liars then kept sending those, and `TestARosterChangeMakesNoBurstOfWork` had 2.9 times the calm's traffic. The finder's trial made a link slow when its stream broke. A liar could have dropped the link instead. We also wrote a scene in which liars withdraw their names. It passed without the fix, so we did not keep it.
 
-**Cost.** A liar that will not verify is no longer ignored for a minute. It brings nothing, as a silent one does.
+**Cost.** A withdrawn name is remembered for 7 s.
 
 **Test.** `TestLiarsWhoNameAndNeverServeKeepNoMemberFromItsMates`.

@@ -120,7 +120,7 @@ func (p *Plane) resend() {
 func (p *Plane) sendBundle(b *bundle) {
 	layout, vias := p.seat.Rules.Layout, p.vias(b.committee)
 	sent := make([]int, len(b.reports))
-	for _, seat := range p.Random.Perm(layout.Size(b.committee)) {
+	for _, seat := range p.Random.Perm(min(layout.Size(b.committee), layout.Paths())) { // Only a member with a path takes an Ask.
 		member, ask := layout.At(b.committee, seat), AskBody{Saved: true}
 		m := wire.Message{Kind: wire.Ask, Period: p.seat.Rules.Period(b.epoch), Lazy: true}.Along(seat, p.seat.Self, member)
 		switch l := p.links[member]; {
