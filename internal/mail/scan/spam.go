@@ -171,7 +171,7 @@ func (s *Scanner) sendSpam(ctx context.Context, report client.SpamReport) (clien
 const ReporterHeader = "Reporter"
 
 // reporterOf takes a request that names none for a filter's if it has an envelope, and otherwise for a user's.
-func reporterOf(r *http.Request, log *slog.Logger) (client.Reporter, error) {
+func reporterOf(r *http.Request) (client.Reporter, error) {
 	by, user, _ := strings.Cut(r.Header.Get(ReporterHeader), " ")
 	if by == "" && r.Header.Values("Client-IP") != nil {
 		by = client.ByFilter
@@ -179,9 +179,6 @@ func reporterOf(r *http.Request, log *slog.Logger) (client.Reporter, error) {
 	reporter, err := access.AccountOf(r).Vouch(client.Reporter{By: by, User: user})
 	if err != nil {
 		return reporter, &client.Error{Code: http.StatusForbidden, Message: err.Error()}
-	}
-	if user != "" && user != reporter.User {
-		log.Warn("an account speaks only for itself; if it holds many users' mail, add it to the group "+access.OperatorsGroup, "account", reporter.User, "named", user)
 	}
 	return reporter, nil
 }
