@@ -29,7 +29,7 @@ type outcome struct {
 
 // aside runs an errand to its end, since a filter need not wait for the answer, and will not ask again.
 func (s *Scanner) aside(w http.ResponseWriter, r *http.Request, log *slog.Logger, what string, prepare func(client.Reporter) errand) {
-	by, refused := reporterOf(r, log)
+	by, refused := reporterOf(r)
 	run := func(context.Context) (string, error) { return "", refused }
 	if refused == nil {
 		run = prepare(by)
