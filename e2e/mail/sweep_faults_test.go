@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 var storages = map[string]string{
@@ -133,6 +135,22 @@ func TestASweepLeavesWhatItsReaderHasFetchedThoughDovecotHasNoRecipe(t *testing.
 			t.Errorf("it says: %s", said)
 		}
 	})
+}
+
+func TestASweepLeavesWhatAnAdministratorHasFetched(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "U250", `^there is ada/Junk/spam \(<nil>\)$`) {
+		return
+	}
+	s := startSweptSite(t, storages["maildir"], []string{"ada"})
+	spam := letter("cheap.example", 0, pitch)
+	s.doveadm("", "mailbox", "create", "-u", "ada", "Junk")
+	s.doveadm(s.scanned("spam", spam), "save", "-u", "ada", "-m", "Junk")
+	s.doveadm("", "move", "-u", "ada", "INBOX", "mailbox", "Junk", "all") // That runs no Sieve script.
+	s.site.tallyfold(spam, "report", "--spam")
+	if said, err := s.trySweep(); err != nil || strings.Contains(said, "queue_id=") || s.contents() != "ada/INBOX/spam" {
+		t.Errorf("there is %s (%v)", s.contents(), err)
+	}
 }
 
 func TestASweepTellsAnAccountFromItsCopy(t *testing.T) {

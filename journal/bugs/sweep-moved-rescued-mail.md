@@ -16,4 +16,4 @@
 
 **Cost.** Without the recipe, spam stays in the inbox of a user who has emptied Junk, until a later message stays there. A sweep with something to move runs `doveadm config` once.
 
-**Test.** `e2e/mail.TestASweepLeavesWhatItsReaderHasFetchedThoughDovecotHasNoRecipe`, `sweep.TestAGapInJunkSparesOnlyMailThatCouldHaveFilledIt`. The marked test had the recipe, and went around it with `doveadm move`. It now uses a folder that the recipe does not watch, a reader's own IMAP commands, and four kinds of storage. An administrator's `doveadm move`, at a site with the recipe, still shows nothing.
+**Test.** `e2e/mail.TestASweepLeavesWhatItsReaderHasFetchedThoughDovecotHasNoRecipe`, `sweep.TestAGapInJunkSparesOnlyMailThatCouldHaveFilledIt`. The marked test had the recipe, and went around it with `doveadm move`. It now uses a folder that the recipe does not watch, a reader's own IMAP commands, and four kinds of storage. An administrator's `doveadm move`, at a site with the recipe, still shows nothing. That case stays open, as `TestASweepLeavesWhatAnAdministratorHasFetched`.

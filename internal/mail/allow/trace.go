@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"hash/crc32"
+	"reflect"
 	"strings"
 
 	"github.com/samber/lo"
@@ -34,10 +35,13 @@ type traced struct {
 	// The vague entries have a wildcard beside a part of a name, which no hash shows. They stand for any name at their domains.
 	exact, orVague List
 	vagueSum       uint32
+	// needsTrace says that some entry is no fingerprint.
+	needsTrace bool
 }
 
 // add takes an entry once.
 func (t *traced) add(e entry) {
+	t.needsTrace = t.needsTrace || e.kind != KindFingerprint
 	name, domain := splitAddress(e.value)
 	switch isAddress := e.kind == KindSender || e.kind == KindSpoofableSender || e.kind == KindRecipient; {
 	case !isAddress || name == wildcard+"@":
@@ -96,4 +100,9 @@ func (l List) ForTrace(t Trace) (surely, maybe List) {
 		return l.traced.exact, l.traced.exact
 	}
 	return l.traced.exact, l.traced.orVague
+}
+
+// MayAllowUntraced says that a trace is missing, as from the copies that 255bbc7b kept, and that some entry would need it.
+func (l List) MayAllowUntraced(t Trace) bool {
+	return l.traced != nil && l.traced.needsTrace && reflect.ValueOf(t).IsZero()
 }

@@ -83,12 +83,13 @@ func suitOf(c copies.Record) *suit {
 // Review returns a copy with its [client.Copy.Exempt], Now and SpamBy, as another would be judged now.
 func (j *Judge) Review(n Network, r copies.Record, now time.Time) client.Copy {
 	c, s := r.Copy, suitOf(r)
-	surely, maybe := j.Allowed.List().ForTrace(r.Trace)
+	list := j.Allowed.List()
+	surely, maybe := list.ForTrace(r.Trace)
 	switch v := j.decide(n, surely, s, now); v.Status {
 	case client.Known, client.Allowed, client.Cleared:
 		c.Exempt, c.Now = true, client.NotSpam
 	case client.Spam:
-		if _, unsure := maybe.Match(s.Message); !unsure {
+		if _, unsure := maybe.Match(s.Message); !unsure && !list.MayAllowUntraced(r.Trace) && !j.reportHasAllowedKey(list, s, now) {
 			c.Now, c.SpamBy = client.Spam, &v.Finding
 		}
 	default:
@@ -100,4 +101,12 @@ func (j *Judge) Review(n Network, r copies.Record, now time.Time) client.Copy {
 		}
 	}
 	return c
+}
+
+// reportHasAllowedKey goes by the site's own report of a message, since a copy has no room for the keys that only hint.
+// That report may be of another copy, with other hints.
+func (j *Judge) reportHasAllowedKey(list allow.List, s *suit, now time.Time) bool {
+	return j.Site != nil && list.Len() > 0 && slices.ContainsFunc(s.spam.marks(), func(mark []byte) bool {
+		return slices.ContainsFunc(j.Site.Reports.KeysWith(mark, now), list.Fingerprint)
+	})
 }
