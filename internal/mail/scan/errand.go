@@ -36,6 +36,8 @@ func (s *Scanner) aside(w http.ResponseWriter, r *http.Request, log *slog.Logger
 	}
 	if s.errands.Add(1) > maxErrands {
 		run = func(context.Context) (string, error) { return "", errors.New("too many are waiting for the node") }
+	} else if refused == nil && by.User != "" {
+		run = s.inTurn(by, run)
 	}
 	done := make(chan outcome, 1)
 	go func() {
@@ -58,6 +60,23 @@ func (s *Scanner) aside(w http.ResponseWriter, r *http.Request, log *slog.Logger
 		o.tell(w)
 	case <-impatient:
 		http.Error(w, "the node has not taken it yet, and many others are waiting; send it again, to be sure", http.StatusServiceUnavailable)
+	}
+}
+
+// inTurn has an errand wait for the same user's earlier ones, so that no withdrawal overtakes a report whose client has given up.
+// Its patience begins now, so none waits for longer than that.
+func (s *Scanner) inTurn(by client.Reporter, run errand) errand {
+	ended, deadline := make(chan struct{}), time.Now().Add(spamPatience)
+	earlier, waits := s.turns.Swap(by, ended)
+	return func(ctx context.Context) (string, error) {
+		defer close(ended)
+		defer s.turns.CompareAndDelete(by, ended)
+		if waits {
+			<-earlier.(chan struct{})
+		}
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		return run(ctx)
 	}
 }
 

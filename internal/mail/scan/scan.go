@@ -74,6 +74,8 @@ type Scanner struct {
 	unstashed atomic.Int32
 	// errands counts the reports and withdrawals that wait for the node, and awaited those whose clients do.
 	errands, awaited atomic.Int32
+	// turns has, for each user, a channel that is closed once their latest errand has ended.
+	turns sync.Map
 	// sentNotes counts those of users' messages that are on their way to the node.
 	sentNotes atomic.Int32
 	// lately has hashes of recent live messages' keys. A repeat takes nothing of the node's rate.
