@@ -139,7 +139,7 @@ func TestASweepLeavesWhatItsReaderHasFetchedThoughDovecotHasNoRecipe(t *testing.
 
 func TestASweepLeavesWhatAnAdministratorHasFetched(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "U250", `^there is ada/Junk/spam \(<nil>\)$`) {
+	if knownbug.Open(t, "U250", `^there is ada/Junk/spam \(<nil>\)$`, shownLogs) {
 		return
 	}
 	s := startSweptSite(t, storages["maildir"], []string{"ada"})
