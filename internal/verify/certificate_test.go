@@ -7,6 +7,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/answer"
@@ -64,5 +65,69 @@ func TestAVoteCountsOnlyWhileItsKeyIsOnTheRoster(t *testing.T) {
 				t.Errorf("%s, and is one of %d voters of 15: %v", name, votes, err)
 			}
 		}
+	}
+}
+
+// Version 2 drops one of the eight voters, and reaches the members late. Only a head of the certificate's own time shows that.
+func TestALateVersionThatDropsAVoterVoidsNoCertificate(t *testing.T) {
+	const signedIn = secondFrom + 1
+	first, _ := versions()
+	second := first.Next(secondFrom, beginByHandover(first), func(d *roster.Draft) { rulestest.Must(0, d.Leave(first.Juries(signedIn)[0].Jurors[0])) })
+	for name, tc := range map[string]struct {
+		head  *client.HeadCertificate
+		valid bool
+	}{
+		"a head of its epoch":    {new(head(first, signedIn, 23, 0)), true},
+		"a later one":            {new(head(first, signedIn+2, 23, 0)), true},
+		"one of the last epoch":  {new(head(first, signedIn-1, 23, 0)), false},
+		"one with too few votes": {new(head(first, signedIn, 19, 0)), false},
+		"none":                   {nil, false},
+	} {
+		file := certificate(first, signedIn, 8)
+		file.InForce = tc.head
+		if _, err := verifyUnder(file, first, second); (err == nil) != tc.valid {
+			t.Errorf("with %s: %v", name, err)
+		}
+	}
+}
+
+// verifyAfterLateRekeys has three of five sign a certificate, with no head, while a version that gives the first few voters new keys is overdue.
+func verifyAfterLateRekeys(rekeyed int) error {
+	w := rulestest.NewWith(sig.NewEd25519(), 5)
+	file := certificate(w, secondFrom, 3)
+	second := w.Next(secondFrom, beginByHandover(w), func(d *roster.Draft) {
+		for i, id := range file.Voters[:rekeyed] {
+			key := sig.FromSeed([32]byte{1, byte(i)})
+			rulestest.Must(0, d.Rekey(roster.ID(id), key.Public(), w.Network.VoteKey(key)))
+		}
+	})
+	_, err := verifyUnder(file, w, second)
+	return err
+}
+
+func TestTwoVotersOfFiveMembersWhoKeepTheirKeysIncludeAnHonestOne(t *testing.T) {
+	if err := verifyAfterLateRekeys(1); err != nil {
+		t.Error(err)
+	}
+	if verifyAfterLateRekeys(2) == nil {
+		t.Error("one liar and two keys that have left the roster make a certificate")
+	}
+}
+
+// One liar with the three old keys could have signed the very same.
+func TestALateVersionThatReplacesMostKeysVoidsNoHead(t *testing.T) {
+	if knownbug.Open(t, "O405", `had replaced its witnesses`) {
+		return
+	}
+	w := rulestest.NewWith(sig.NewEd25519(), 5)
+	second := w.Next(secondFrom, func(d *roster.Draft) {
+		for id := range roster.ID(3) {
+			key := sig.FromSeed([32]byte{1, byte(id)})
+			rulestest.Must(0, d.Rekey(id, key.Public(), w.Network.VoteKey(key)))
+		}
+	})
+	v := verify.New(w.Genesis, rulestest.Must(roster.NewChain(w.Genesis, w.Network, w.Roster, second.Roster)), w.Genesis.StartOf(1000))
+	if _, err := v.File(rulestest.Must(json.Marshal(head(w, secondFrom, 4, 0)))); err != nil {
+		t.Error(err)
 	}
 }
