@@ -84,6 +84,15 @@ func (m member) addressBefore(address string) string {
 	return address
 }
 
+// writeCard keeps card.json true. A later `join` takes its address from that, and offline authorities its key too.
+func (m member) writeCard(key *sig.PrivateKey, address string) error {
+	c, err := card.New(key, card.Peer, address)
+	if err != nil {
+		return err
+	}
+	return disk.Write(cardPath(m.folder.Dir), c.Encode(), disk.Public)
+}
+
 func (m member) timeOf(epoch uint64) string {
 	return m.folder.Genesis.StartOf(epoch).UTC().Format(time.RFC3339)
 }
@@ -115,11 +124,7 @@ func newMove() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(m.OutOrStdout(), "Peer %d is at %s from %s.\n", m.ID, args[0], describeStart(m.folder, r))
-		c, err := card.New(m.key, card.Peer, args[0])
-		if err == nil { // A later `join` takes its address from that.
-			err = disk.Write(cardPath(m.folder.Dir), c.Encode(), disk.Public)
-		}
-		if err != nil {
+		if err := m.writeCard(m.key, args[0]); err != nil {
 			return err
 		}
 		config, err := home.ReadConfig(m.folder.Dir) // It may have been edited during the wait.
@@ -180,6 +185,14 @@ func (m member) holds(key sig.PublicKey) bool {
 func (m member) finishRekey(was, is sig.PublicKey) error {
 	versions := m.folder.Chain().Versions()
 	r := versions[slices.IndexFunc(versions, func(r *roster.Roster) bool { key, _ := r.Key(m.ID); return key == is })]
+	keys, err := home.ReadKeys(m.folder.Dir)
+	if err != nil {
+		return err
+	}
+	line, key := remote.Place(m.folder.Chain(), keys)
+	if err := m.writeCard(key, line.Address); err != nil {
+		return err
+	}
 	fmt.Fprintf(m.OutOrStdout(), "Peer %d has key %v from %s. Delete %s after %s.\n", m.ID, is, describeStart(m.folder, r), home.KeyPath(m.folder.Dir, was), m.timeOf(r.FromEpoch+4))
 	return os.Remove(filepath.Join(m.folder.Dir, rekeyFile))
 }

@@ -328,4 +328,7 @@ func TestRekeyGivenAgainMakesNoThirdKey(t *testing.T) {
 			t.Errorf("it has %d keys, and should have %d: %v", len(keys), want, err)
 		}
 	}
+	if c, err := disk.Load(cardPath(node), card.MaxSize, card.Decode); err != nil || c.Key != next.Public() {
+		t.Errorf("the roster has the key %v, and the card %v (%v)", next.Public(), c.Key, err)
+	}
 }

@@ -15,10 +15,7 @@ import (
 
 // attend takes a member's check-in, and returns those for whom it must search before that counts in full.
 func (s *service) attend(id roster.ID, hello remote.Hello, now time.Time) (sought []roster.ID) {
-	// With a clock that has leapt ahead, it would date a version so late that it held up all others.
-	if hello.Epoch == 0 || hello.Epoch+roster.Notice >= s.Genesis.EpochAt(now) {
-		s.checkedIn[id] = now
-	}
+	s.checkedIn[id] = sighting{at: now, listened: s.listened, epoch: hello.Epoch}
 	if s.session != nil && !s.awake && hello.Latest == s.base.Roster.Version {
 		s.session.level[id] = true
 	}
@@ -50,19 +47,4 @@ func (s *service) takeNotes(notes []peerlink.Note, now time.Time) {
 		}
 		s.attendance.HearOf(id)
 	}
-}
-
-// inTouchSince says whether a time has passed, and a version would reach the members, since they have checked in after it.
-// One that came late would void what was certified meanwhile. Members that have never run have certified nothing.
-func (s *service) inTouchSince(due, now time.Time) bool {
-	if !now.After(due) {
-		return false
-	}
-	heard, expected := 0, min(s.base.Roster.Len(), registry.CheckInsPerEpoch)
-	for _, at := range s.checkedIn {
-		if at.After(due) {
-			heard++
-		}
-	}
-	return 2*heard >= expected || 2*s.attendance.EverHeard() < expected
 }
