@@ -57,6 +57,9 @@ func (s *service) unsure() bool {
 // If it is alone, or those are as unsure as itself, half of the members must also have said that they have no later version.
 // One that has brings it. A lone authority gives the rest an epoch; if it knows its folder for a copy, it must have its operator's word.
 func (s *service) wake(now time.Time) bool {
+	if s.clockDoubt != nil {
+		return false
+	}
 	if s.awake {
 		return true
 	}
