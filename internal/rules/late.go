@@ -25,7 +25,7 @@ func entryOf(item evidence.Item, heldIn uint64, count int, juryEpoch uint64) Ent
 func (v *Version) EntryAt(counted Entry, oldest, juryEpoch uint64) Entry {
 	heldIn := counted.CountedIn
 	if juryEpoch > heldIn+Window {
-		heldIn = max(heldIn, min(juryEpoch, oldest+v.Reach()))
+		heldIn = max(heldIn, min(juryEpoch, v.Roster.LastEpochOf(oldest, v.Genesis.Epoch)))
 	}
 	return entryOf(counted.Item, heldIn, counted.Count, juryEpoch)
 }

@@ -1,4 +1,4 @@
-# A vote listed expired rare mail (W301, W306, W404, H402)
+# A vote listed expired rare mail (W301, W306, W404, H402, H404)
 
 **Fixed.** **Found by** a model that had not written the code, on real processes.
 
@@ -8,4 +8,6 @@
 
 **Fix.** Each roster names the shorter windows, higher thresholds and larger numbers of sources before it. See [the rules of a report's own time](../rules-of-their-own-time.md). A roster that 255bbc7b made names no threshold, so a vote from before the upgrade is not covered.
 
-**Tests.** `rules.TestAnOutgrownWindowOutlastsItsVersion`, `TestAnOutgrownThresholdOutlastsItsVersion` and `TestAnOutgrownNeedOfSourcesOutlastsItsVersion`.
+A late entry was also dated by the present window, so mail that had expired under a shorter one was listed with no `late_by` (H404). It now goes by the shortest window since.
+
+**Tests.** `rules.TestALateEntryIsCountedByTheWindowOfItsOwnTime`, `rules.TestAnOutgrownWindowOutlastsItsVersion`, `TestAnOutgrownThresholdOutlastsItsVersion` and `TestAnOutgrownNeedOfSourcesOutlastsItsVersion`.

@@ -109,9 +109,6 @@ func TestTheSeedWithOneSoundWitnessTooFew(t *testing.T) {
 		t.Skip("the seed takes up to half a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "U19", onlyLate+`.*stale or silent`) {
-		return
-	}
 	h, err := RunSeed(t.Context(), 8300796)
 	needNoViolation(t, h, err)
 }
