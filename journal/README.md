@@ -130,6 +130,7 @@ Entries on the first protocol say *lane* for path, *bundle* for batch, *editor* 
 |---|---|
 | [one-verdict](one-verdict.md) | one function weighs the allow list, clearings and all evidence |
 | [local-users](local-users.md) | telling a machine's users apart |
+| [operators-vouch](operators-vouch.md) | a trial in which no member is dropped without the operators |
 | [accepted-mail](accepted-mail.md) | how a node hears that mail was finally accepted, and how a header survives a content filter |
 | [beside-other-software](beside-other-software.md) | whose `Received` line is believed; a log that nothing waits for; ten faults that came of trusting defaults |
 | [saved-files](saved-files.md) | reading files and mailboxes as people save them, and which libraries do it |
@@ -153,6 +154,8 @@ Entries on the first protocol say *lane* for path, *bundle* for batch, *editor* 
 |---|---|
 | [at-255bbc7b](at-255bbc7b/README.md) | the testers' reports on that release, its runs at full size, and what was decided |
 | [tests-that-were-not-true](tests-that-were-not-true.md) | marks that could hide failures, and scenes that played no fault |
+| [simulations-that-flip](simulations-that-flip.md) | which pass by their draws |
+| [at-4eeaf1a6](at-4eeaf1a6/README.md) | the next testers, on that commit and on the fixes after it |
 | [lab](lab.md) | addresses, partitions and costs on one machine |
 | [ci-side-by-side](ci-side-by-side.md) | timed tests on their own cores, and simulations in the time that is left |
 | [scenes](scenes.md) | one driver for the ambushes, with messages named by purpose; how the port was checked |

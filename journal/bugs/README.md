@@ -6,6 +6,7 @@ Each file tells how a bug was found, its cause, and what was done about it. Sear
 
 | code | bug |
 |---|---|
+| O404 | [An exodus left every tally stale, with no warning](an-exodus-left-tallies-stale-with-no-warning.md) |
 | K312, K344 | [A bystander's word was too easily taken](a-bystanders-word-was-too-easily-taken.md) |
 | V310, V311 | [A cut leaves some mail unsaved](a-cut-leaves-some-mail-unsaved.md) |
 | K308 | [A filter hides a late second wave](a-filter-hides-a-late-wave.md) |
@@ -128,6 +129,8 @@ These were closed, or went with the first counting plane, so a file may still ca
 
 | code | bug |
 |---|---|
+| O401 | [A fast clock at an authority froze the roster](a-fast-clock-froze-the-roster.md) |
+| O405 | [A late version voided true certificates](a-late-version-voided-certificates.md) |
 | K340 | [A `Bcc` stayed while the milter was down](a-bcc-stayed-while-the-milter-was-down.md) |
 | J220 | [A brief cut hid the loss of a saved report](a-brief-cut-hid-a-wiped-report.md) |
 | O303 | [A changed byte in a shelf crashed the node](a-changed-byte-crashed-the-node.md) |

@@ -1,0 +1,23 @@
+# Simulations that pass by their draws
+
+The simulations of overload repeat exactly, but any change to the core redraws them. While the fixes of [the bugs at 255bbc7b](at-255bbc7b/README.md) were merged, we ran them on four commits. These failed on at least one.
+
+| test | how it failed | cause | what we did |
+|---|---|---|---|
+| `TestLargeRelaysConfirmNoMoreThanIsListedInTime` | 37 of 7,946 campaigns were late | below | narrowed it |
+| `TestARosterChangeMakesNoBurstOfWork` | traffic was 2.9 times the calm's, where 2 is allowed | a fix of wants had stopped shunning links that will not verify | mended that. It stands at 1.9 |
+| `TestTheSeedWithThreeRosterChangesInARow` | a listing's unbroken epoch was 15 ms short | with clocks 4 s apart and liars not voting, a version's first firm head came 6 s after the last one's, and all doubted for 0.9 s | **nothing.** It passes again by its draw |
+| `TestAFullMachineStaysCurrent` | 11% of the answers were stale, where 5% are allowed | not traced. It had 3.0 to 4.7% on the next commit, with and without resends or the mend of L301 | **nothing** |
+| `TestFullLinesGoOnListingWhileLiarsMisstateThePace` | a listing took 7.6 s, where 7 are allowed | not traced. It took 5.6 to 6.4 s on the next commit, likewise | **nothing** |
+| `TestSlowCampaignsAreListed/56` | three peers were stale in a listing's epoch | not traced | **nothing** |
+| `TestTheSeedWithOneSoundWitnessTooFew` | it was marked for U19, and passed | its seed no longer shows that limit | removed its mark. Another seed still shows it |
+
+No limit, load or seed was changed. But those with "nothing" pass today by luck, and show bugs that are open. [The one budget](one-budget.md) should be judged on many seeds of them.
+
+## Large relays
+
+With seeds 1 to 4, the worst wait was 18, 18, 31 and 24 s at 4eeaf1a6, where 20 are allowed. So the test had passed by its seed. After the fixes it was 21, 18, 23 and 24 s.
+
+We first blamed the mend of L301, and then the size of a relay's own backlog. Taking the one out, or cutting the other by a quarter, moved the worst wait by 2 s at most. Nodes accept about 7,000 campaigns in nine seconds, before anything tells them to stop.
+
+The latest items were not the last to come. Each had been offered to a jury that then retired, and its next try waited behind the whole backlog. An item with loud holders now keeps its place in that queue. With seeds 1 to 6, the worst waits are 19, 18, 22, 22, 17 and 19 s. **Two of six still fail,** since the backlog itself is too long (U230).
