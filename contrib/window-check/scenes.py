@@ -102,6 +102,8 @@ def outages(s: Stage) -> None:
                 s.net.set(f"n{n}/node.toml", "trust_disk", "true")
             s.net.run(*nodes)
         s.mail.recover()
+    for n in s.net.nodes:  # That was for one start. Later scenes must not have it.
+        s.net.set(f"n{n}/node.toml", "trust_disk", "false")
 
 
 @scene
