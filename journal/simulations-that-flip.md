@@ -10,9 +10,10 @@ The simulations of overload repeat exactly, but any change to the core redraws t
 | `TestAFullMachineStaysCurrent` | 11% of the answers were stale, where 5% are allowed | not traced. It had 3.0 to 4.7% on the next commit, with and without resends or the mend of L301 | **nothing** |
 | `TestFullLinesGoOnListingWhileLiarsMisstateThePace` | a listing took 7.6 s, where 7 are allowed | not traced. It took 5.6 to 6.4 s on the next commit, likewise | **nothing** |
 | `TestSlowCampaignsAreListed/56` | three peers were stale in a listing's epoch | not traced | **nothing** |
+| `TestASliceListsDrawnClaims` | an item was never listed | it had a stranded holder, and had formerly been drawn again | [more resends, and a longer watch for such items](resends.md#a-stranded-item-in-the-slice) |
 | `TestTheSeedWithOneSoundWitnessTooFew` | it was marked for U19, and passed | its seed no longer shows that limit | removed its mark. Another seed still shows it |
 
-No limit, load or seed was changed. But those with "nothing" pass today by luck, and show bugs that are open. [The one budget](one-budget.md) should be judged on many seeds of them.
+No other limit, and no load or seed, was changed. But those with "nothing" pass today by luck, and show bugs that are open. [The one budget](one-budget.md) should be judged on many seeds of them.
 
 ## Large relays
 

@@ -5,6 +5,7 @@ package plane
 
 import (
 	"slices"
+	"time"
 
 	"github.com/samber/lo"
 
@@ -30,7 +31,10 @@ type destination struct {
 	committee int
 }
 
-// A bundle waits for half an epoch, so that its reports share their messages.
+// ResendAfter is for how long a bundle fills. A stranded item's listing waits for that, so a long epoch does not lengthen it.
+func ResendAfter(epoch time.Duration) time.Duration { return min(epoch/2, 10*time.Second) }
+
+// A bundle waits, so that its reports share their messages.
 type bundle struct {
 	destination
 	reports []savedReport
@@ -39,6 +43,16 @@ type bundle struct {
 type savedReport struct {
 	evidence.Report
 	signatures []rules.Signature // of its receipt
+	copies     int               // that are yet to be sent
+}
+
+// Copies returns by how many ways a saved report is sent to one of its committees. A receipt from elsewhere shows that
+// liars may be on every path to the home, and each further hop makes another way less likely to be honest.
+func Copies(hops int, toHome, signedByHome bool) int {
+	if toHome && !signedByHome {
+		return resends << max(0, hops-1)
+	}
+	return resends
 }
 
 func (r savedReport) signedBy(id roster.ID) bool {
@@ -65,9 +79,9 @@ func (p *Plane) planResend(t *table, r *row, receipt *rules.Receipt) {
 		if b == nil || len(b.reports) == PageRows {
 			b = &bundle{destination: to}
 			s.filling[to] = b
-			s.bundles.Set(p.now.Mono+p.now.Slow(p.seat.EpochLength()/2), b)
+			s.bundles.Set(p.now.Mono+p.now.Slow(ResendAfter(p.seat.EpochLength())), b)
 		}
-		b.reports = append(b.reports, savedReport{report, receipt.Signatures})
+		b.reports = append(b.reports, savedReport{report, receipt.Signatures, Copies(p.seat.Sizes().Hops, committee == home, receipt.Committee == home)})
 		s.bundled++
 	}
 }
@@ -112,12 +126,16 @@ func (p *Plane) resend() {
 		}
 		s.bundled -= len(b.reports)
 		s.pace.Spend(p.now.Mono, float64(len(b.reports)))
-		p.sendBundle(b)
+		for again := false; len(b.reports) > 0; again = true {
+			p.sendBundle(b, again)
+			b.reports = slices.DeleteFunc(b.reports, func(r savedReport) bool { return r.copies <= 0 })
+		}
 	}
 }
 
 // sendBundle sends each report to a few members who did not sign its receipt. If all who did are liars, those hardly are.
-func (p *Plane) sendBundle(b *bundle) {
+// What has copies left is sent again, through other vias.
+func (p *Plane) sendBundle(b *bundle, again bool) {
 	layout, vias := p.seat.Rules.Layout, p.vias(b.committee)
 	sent := make([]int, len(b.reports))
 	for _, seat := range p.Random.Perm(min(layout.Size(b.committee), layout.Paths())) { // Only a member with a path takes an Ask.
@@ -129,10 +147,10 @@ func (p *Plane) sendBundle(b *bundle) {
 		case p.seat.Router.IsNeighbour(member) && p.heard(member):
 		case len(vias) > 0:
 			onPath := slices.IndexFunc(vias, func(id roster.ID) bool { return layout.PlaceOf(id).Seat == seat }) // That saves a hop.
-			m = m.Through(vias[lo.Ternary(onPath >= 0, onPath, seat%len(vias))])
+			m = m.Through(vias[lo.Ternary(onPath >= 0 && !again, onPath, seat%len(vias))])
 		}
 		for i, r := range b.reports {
-			if sent[i] < Resends && !r.signedBy(member) {
+			if sent[i] < resends && !r.signedBy(member) {
 				ask.Reports = append(ask.Reports, r.Report)
 				sent[i]++
 			}
@@ -141,6 +159,9 @@ func (p *Plane) sendBundle(b *bundle) {
 			m.Body = ask.Pack()
 			p.out.Send(m)
 		}
+	}
+	for i := range b.reports {
+		b.reports[i].copies -= resends
 	}
 }
 

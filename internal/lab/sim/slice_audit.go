@@ -31,7 +31,7 @@ type SliceResult struct {
 	// Miscounted is how many listed items' counts were not within 25% by the end, which is before their deadlines.
 	Miscounted int `json:"miscounted"`
 	Rare       int `json:"rare_items"`
-	// Pathless is how many audited items had a holder with liars on every path to the home and to the twin.
+	// Pathless is how many audited items no keeper could have gathered by streams alone. They are given longer.
 	Pathless int `json:"pathless"`
 	// Of the audited items' Reported reports, Saved had receipts, and Tallied were those of items whose tallies an honest member signed.
 	Reported int `json:"reported"`
@@ -85,6 +85,7 @@ type auditedItem struct {
 	saved               []roster.ID
 	popularAt, listedAt time.Duration
 	scoredAt            time.Duration
+	stranded            bool // It needs detours or resends.
 }
 
 func (a *audit) follow(item evidence.Item, holders int) *auditedItem {

@@ -126,8 +126,11 @@ func (r *standIns) resend(b *bound, receipt rules.Receipt) {
 		members := slices.DeleteFunc(r.rules.Layout.Members(committee), func(id roster.ID) bool {
 			return slices.ContainsFunc(receipt.Signatures, func(s rules.Signature) bool { return s.Member == id })
 		})
-		for _, i := range r.random.Perm(len(members))[:min(len(members), plane.Resends)] {
-			r.carry(m.Along(r.rules.Layout.PlaceOf(members[i]).Seat, b.Holder, members[i]).Through(r.pick(r.vias(b.Holder, committee))), b.Holder)
+		hops, home := r.rules.Roster.Sizes.Hops, b.choices[0]
+		for round, left := plane.Copies(hops, false, true), plane.Copies(hops, committee == home, receipt.Committee == home); left > 0; left -= round {
+			for _, i := range r.random.Perm(len(members))[:min(len(members), round)] {
+				r.carry(m.Along(r.rules.Layout.PlaceOf(members[i]).Seat, b.Holder, members[i]).Through(r.pick(r.vias(b.Holder, committee))), b.Holder)
+			}
 		}
 	}
 }
@@ -211,7 +214,7 @@ func (r *standIns) takeReceipt(receipt rules.Receipt) {
 				return
 			}
 			c.saved = append(c.saved, sent.Holder)
-			r.after(r.Epoch/2, func() { r.resend(sent, receipt) })
+			r.after(plane.ResendAfter(r.Epoch), func() { r.resend(sent, receipt) })
 		}
 		delete(r.awaiting, digest)
 	}

@@ -148,13 +148,10 @@ func (s *slice) auditedCampaign(home int, first bool) {
 func (s *slice) campaign(home int, holders []roster.ID, length time.Duration) {
 	item := s.itemWhere(buried, func(a rules.Assignment) bool { return a.Home == home && a.Jury == 0 })
 	s.bury(item)
-	if slices.ContainsFunc(holders, func(id roster.ID) bool {
-		from := s.committeeOf(id)
-		return !s.hasHonestPath(from, home) && !s.hasHonestPath(from, s.rules.Assign(item).Committee(1))
-	}) {
+	c := s.follow(item, len(holders))
+	if c.stranded = !s.canGather(holders, s.rules.Assign(item)); c.stranded {
 		s.pathless++
 	}
-	c := s.follow(item, len(holders))
 	for _, holder := range holders {
 		if !s.nodes[holder].liar {
 			c.honest++
@@ -171,6 +168,16 @@ func (s *slice) campaign(home int, holders []roster.ID, length time.Duration) {
 			}
 		})
 	}
+}
+
+// canGather says whether streams alone can bring the home or the twin all the reports of a buried item. With the
+// default sizes that is false for under one item in 100,000, but with committees of 9 and three hops for one in twelve.
+func (s *slice) canGather(holders []roster.ID, a rules.Assignment) bool {
+	home, twin := a.Home, a.Committee(1)
+	allReach := func(to int) bool {
+		return !slices.ContainsFunc(holders, func(id roster.ID) bool { return !s.hasHonestPath(s.committeeOf(id), to) })
+	}
+	return s.hasHonestPath(twin, home) || allReach(home) || allReach(twin)
 }
 
 func (s *slice) hasHonestPath(from, to int) bool {
