@@ -234,6 +234,33 @@ func TestAPersonsReportIsKeptOrRefusedAndNeverDropped(t *testing.T) {
 	must(t, e.Reports.Add(report("user:ada", "beyond", start.Add(ReportLife))))
 }
 
+func TestNoReporterTakesTheRoomOfTheOthers(t *testing.T) {
+	for name, c := range map[string]struct {
+		held map[string]int
+		fits map[string]bool
+	}{
+		"a user":       {map[string]int{"user:ada": maxPersonal, "user:bram": fewReports, "user:cleo": fewReports - 1}, map[string]bool{"user:ada": false, "user:bram": false, "user:cleo": true, "user:dirk": true, "operator": true}},
+		"many names":   {map[string]int{"user:ada": maxPersonal, "user:bram": reserve}, map[string]bool{"user:cleo": false, "operator": true}},
+		"the operator": {map[string]int{"operator": maxPersonal, "user:ada": fewReports}, map[string]bool{"user:ada": true, "operator": false}},
+	} {
+		var lines []*Report
+		for by, count := range c.held {
+			for i := range count {
+				r := report(by, fmt.Sprint("junk", i), start)
+				r.Keys = r.Keys[:1]
+				lines = append(lines, &r)
+			}
+		}
+		e := open(t, filepath.Join(t.TempDir(), ReportsFile))
+		e.Reports.index = indexOf(lines)
+		for by, fits := range c.fits {
+			if err := e.Reports.Add(report(by, "next", start.Add(time.Hour))); fits && err != nil || !fits && !errors.Is(err, ErrFull) {
+				t.Errorf("after a flood by %s, a report by %s gives %v", name, by, err)
+			}
+		}
+	}
+}
+
 func TestATrapsReportScoresForAMonthWhateverFollows(t *testing.T) {
 	if knownbug.Open(t, "K313", `it has given way`) {
 		return

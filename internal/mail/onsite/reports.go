@@ -4,7 +4,7 @@ package onsite
 
 import (
 	"encoding/hex"
-	"fmt"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -21,8 +21,10 @@ const (
 	// Withdrawals, and the reports of traps and filters, give way beyond maxReports in all, since a stranger can cause any number.
 	// Half as many of them are always kept.
 	maxReports = 20_000
-	// A person's report never gives way. Once maxPersonal stand, a further one is refused.
+	// A person's report never gives way. The operator has room for maxPersonal, and so have all users together.
 	maxPersonal = 100_000
+	// So that no user shuts the others out, there is room for reserve more, by those who have fewer than fewReports.
+	reserve, fewReports = 20_000, 1_000
 	// messagesForATrait must have been reported, before a trait counts that wanted mail may well have too.
 	messagesForATrait = 3
 	// maxDescribed reports of one key are shown.
@@ -140,17 +142,29 @@ func (s *Reports) Add(r Report) error {
 	defer s.writing.Unlock()
 	earlier := s.all[r.name()]
 	r.Shared = r.Shared || earlier != nil && earlier.Shared
-	if r.isPersonal() && earlier == nil && s.isFull(r.At) {
+	if r.isPersonal() && earlier == nil && !s.hasRoom(r.Reporter, r.At) {
 		return ErrFull
 	}
 	return s.commit([]*Report{&r}, r.At)
 }
 
 // ErrFull is the error of a person's report for which there is no room.
-var ErrFull = fmt.Errorf("this site has %d reports by its users, which is all that a node keeps; send this one again once some have lapsed", maxPersonal)
+var ErrFull = errors.New("the node keeps no more reports by this reporter; send this one again once some have lapsed")
 
-func (s *Reports) isFull(now time.Time) bool {
-	return len(s.all) >= maxPersonal && lo.CountBy(lo.Values(s.all), func(r *Report) bool { return r.isPersonal() && r.stands(now) }) >= maxPersonal
+func (s *Reports) hasRoom(by client.Reporter, now time.Time) bool {
+	if len(s.all) < maxPersonal {
+		return true
+	}
+	pooled, own := 0, 0
+	for _, r := range s.all {
+		if r.isPersonal() && r.stands(now) && (r.By == client.ByOperator) == (by.By == client.ByOperator) {
+			pooled++
+			if r.Reporter == by {
+				own++
+			}
+		}
+	}
+	return pooled < maxPersonal || own < fewReports && pooled < maxPersonal+reserve
 }
 
 // Withdraw ends those reports with a key that fit, and returns them once that is on disk.
