@@ -21,14 +21,13 @@ func (r *relay) settings() string {
 	return r.postconf("-n") + r.postconf("-M")
 }
 
-// postconf leaves out its warnings of the settings that these tests give twice.
 func (r *relay) postconf(args ...string) string {
 	r.t.Helper()
 	output, err := run(r.t, "", "/usr/sbin/postconf", append([]string{"-c", r.dir}, args...)...)
 	if err != nil {
 		r.t.Fatalf("postconf: %v\n%s", err, output)
 	}
-	return regexp.MustCompile(`.*: warning: .*overriding.*\n`).ReplaceAllString(output, "")
+	return output
 }
 
 func succeed(t testing.TB, args ...string) string {
@@ -71,7 +70,6 @@ func TestConnectMakesTheSettingsOfTheGuide(t *testing.T) {
 			t.Errorf("it has %s, and the guide %s", got, want)
 		}
 	}
-	byHand.postconf("-PX", byHand.smtp+"/inet/local_header_rewrite_clients") // The guide has that only for a port behind a local proxy.
 	got, want := fresh.postconf("-P"), byHand.postconf("-P")
 	if !lo.ElementsMatch(strings.Split(strings.ReplaceAll(got, fresh.smtp, ""), "\n"), strings.Split(strings.ReplaceAll(want, byHand.smtp, ""), "\n")) {
 		t.Errorf("its services have\n%s, and the guide's\n%s", got, want)

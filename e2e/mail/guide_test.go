@@ -25,8 +25,19 @@ func byTheGuide(t *testing.T, flags ...string) relayOptions {
 		o.settings += found[1] + "\n"
 	}
 	for _, found := range regexp.MustCompile(`postconf (-[MP]) '([^']*)'`).FindAllStringSubmatch(string(guide), -1) {
-		o.services = append(o.services, found[1:])
+		if found[2] != forALocalProxy {
+			o.services = append(o.services, found[1:])
+		}
 	}
+	return o
+}
+
+// forALocalProxy is the guide's line for a port at which strangers' mail comes from this machine, as it does in these tests.
+const forALocalProxy = "smtp/inet/local_header_rewrite_clients ="
+
+func behindALocalProxy(t *testing.T) relayOptions {
+	o := byTheGuide(t)
+	o.services = append(o.services, []string{"-P", forALocalProxy})
 	return o
 }
 
@@ -170,6 +181,20 @@ func TestBehindPostfixAKnownSenderMaySignItsBcc(t *testing.T) {
 	}
 	// Postfix aborts if it is told to remove so many.
 	r.expect("reader", strings.Repeat("Bcc:\n", 11_000)+letter(choir.domain, 0, news), `delivered \[not_popular;`)
+}
+
+func TestByTheGuideMailIsJudgedAndHasNoBccHoweverManyThereWere(t *testing.T) {
+	t.Parallel()
+	site := setUpAlone(t)
+	r := site.host("mx", byTheGuide(t))
+	message := strings.Repeat("Bcc: ada@a.example\nresent-bcc : ada@a.example\n", 6000) + letter("choir.example", 0, news)
+	if got := r.stored(message); strings.Contains(got, "ada@") || !strings.Contains(ourHeader.FindString(got), "not_popular") {
+		t.Errorf("it arrived as:\n%.2000s", got)
+	}
+	site.program.stop()
+	if got := r.stored(message); strings.Contains(got, "ada@") {
+		t.Errorf("while the milter is down, it arrived as:\n%.2000s", got)
+	}
 }
 
 // Postfix's own sink stands for the next server, and files what it gets in the relay's mailbox.

@@ -10,10 +10,13 @@ import (
 	"os/user"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/samber/lo"
 )
 
 // postfixMain delivers all mail for the relay's domain to one maildir. Its last
@@ -90,6 +93,19 @@ func (r *relay) startMilter() {
 	awaitListening(r.t, r.milterAddress)
 }
 
+// lastOfEach leaves out the settings that a later one overrides. Each of Postfix's programs would warn of them,
+// even postlogd as it starts, which then waits for itself for ever if the others have filled its socket.
+func lastOfEach(main string) string {
+	settings := regexp.MustCompile(`(?m)^.*\n(?:[ \t].*\n)*`).FindAllString(main, -1)
+	slices.Reverse(settings)
+	settings = lo.UniqBy(settings, func(setting string) string {
+		name, _, _ := strings.Cut(setting, "=")
+		return strings.TrimSpace(name)
+	})
+	slices.Reverse(settings)
+	return strings.Join(settings, "")
+}
+
 func (r *relay) startPostfix(o relayOptions) {
 	r.t.Helper()
 	milter := "inet:" + r.milterAddress
@@ -97,7 +113,7 @@ func (r *relay) startPostfix(o relayOptions) {
 		milter = "unix:" + r.milterAddress
 	}
 	fill := strings.NewReplacer("$DIR", r.dir, "$DOMAIN", r.domain, "$SMTP", r.smtp, "$MILTER", milter, "$WAIT", cmp.Or(o.wait, "100s"))
-	for name, text := range map[string]string{"main.cf": postfixMain + o.settings + "\n", "master.cf": postfixMaster} {
+	for name, text := range map[string]string{"main.cf": lastOfEach(postfixMain + o.settings + "\n"), "master.cf": postfixMaster} {
 		must(r.t, os.WriteFile(filepath.Join(r.dir, name), []byte(fill.Replace(text)), 0o644))
 	}
 	settle := func() { // Postfix waits for a file that is new to settle.

@@ -30,12 +30,12 @@ func sendOddReplyAddresses(t *testing.T, o relayOptions, filter func(*relay)) {
 
 func TestTheGuidesSettingsLeaveAReplyAddressAsItWas(t *testing.T) {
 	t.Parallel()
-	sendOddReplyAddresses(t, byTheGuide(t), func(*relay) {})
+	sendOddReplyAddresses(t, behindALocalProxy(t), func(*relay) {})
 }
 
 func TestMailThatComesBackBySendmailKeepsItsKeys(t *testing.T) {
 	t.Parallel()
-	o := byTheGuide(t)
+	o := behindALocalProxy(t)
 	o.services = append(o.services, []string{"-P", "smtp/inet/content_filter=onward:"},
 		[]string{"-M", "onward/unix=onward unix - n n - - pipe user=nobody argv=/usr/bin/tee $DIR/data/inbox/piped"})
 	sendOddReplyAddresses(t, o, func(r *relay) {
