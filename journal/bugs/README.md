@@ -11,6 +11,8 @@ Each file tells how a bug was found, its cause, and what was done about it. Sear
 | V310, V311 | [A cut leaves some mail unsaved](a-cut-leaves-some-mail-unsaved.md) |
 | K308 | [A filter hides a late second wave](a-filter-hides-a-late-wave.md) |
 | P5 | [A general reboot hid a return to snapshots](a-general-reboot-hid-snapshots.md) |
+| Q400, Q402 | [Members that had been away let a rolled-back majority vouch](a-rolled-back-majority-was-mended.md) |
+| Q401 | [Old true reports lift the limit on floods](old-true-reports-lift-the-flood-limit.md) |
 | K305 | [A listing that lapsed in an outage was never shown](a-listing-that-lapsed-in-an-outage-was-never-shown.md) |
 | W402, W403 | [A lying source can name any holder](a-lying-source-named-any-holder.md) |
 | K313 | [Reports that were `taken` were dropped beyond 20,000](taken-reports-were-dropped.md) |

@@ -10,6 +10,6 @@ A flooder added three forged reports of an old epoch every five seconds, in hone
 
 **Cost.** One verification in 5 s for each holder that draws.
 
-**Left open, by reading.** Among several committees, liars have true reports that a member lacks, and can bring those late. That looks like a backlog, and raises the budget to the committee's part of 16,000 rows a second. [The security page](../../docs/security.md#memory-disk-and-cpu) says so.
+**Left open, by reading.** Among several committees, liars have true reports that a member lacks, and can bring those late. That looks like a backlog, and raises the budget to the committee's part of 16,000 rows a second. [The security page](../../docs/security.md#memory-disk-and-cpu) says so. A run later showed it: [Q401](old-true-reports-lift-the-flood-limit.md).
 
 **Test.** `TestForgedLateReportsLiftNoLimitOnFloods`.

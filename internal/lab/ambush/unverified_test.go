@@ -8,6 +8,7 @@ import (
 	"github.com/samber/lo"
 
 	"tallyfold.org/tallyfold/internal/core/plane"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -95,6 +96,33 @@ func TestForgedLateReportsLiftNoLimitOnFloods(t *testing.T) {
 	const budget, allowance = 1575, 400
 	if rate := (w.status(0).TalliedReports - before) / int(watched.Seconds()); rate > budget+allowance || rate < budget/2 {
 		t.Errorf("a member keeps %d of a flood's rows a second, with a budget of %d", rate, budget)
+	}
+}
+
+// The old reports are true here, and within their holders' allowances. They stand for those that a liar has of other committees.
+func TestOldTrueReportsLiftNoLimitOnFloods(t *testing.T) {
+	if knownbug.Open(t, "Q401", `a member keeps \d{4,} of a flood's rows a second`) {
+		return
+	}
+	const watched = 5 * time.Second
+	w := newTown(t, 34, 5*time.Second, withAnHour)
+	home := w.Layout.Members(0)
+	member, flooder, dredger := home[0], home[1], home[2]
+	w.liars = []roster.ID{flooder, dredger}
+	w.runInto(5, 0)
+	w.acts = func() { w.pour(flooder) }
+	w.run(3 * time.Second)
+	before := w.status(member).TalliedReports
+	for range watched / time.Second {
+		w.give(dredger, lo.Map(w.others(20, home), func(holder roster.ID, _ int) evidence.Report {
+			return w.ReportAt(w.claimAt(0), holder, w.Genesis.Start)
+		}))
+	}
+	const budget, allowance = 1575, 400
+	if rate := (w.status(member).TalliedReports - before) / int(watched.Seconds()); rate > budget+allowance {
+		t.Errorf("a member keeps %d of a flood's rows a second, with a budget of %d", rate, budget)
+	} else if rate < budget/2 {
+		t.Errorf("setting up: the flood has only %d rows a second", rate)
 	}
 }
 
