@@ -65,9 +65,13 @@ func (s *Store) saveVetting() error {
 
 // mayBeForged says whether the store's own copy of a summary is no reason to believe it.
 func (s *Store) mayBeForged(ref rules.Ref, _ []byte) bool {
+	return s.forgedSpan().has(seconds(time.UnixMilli(ref.TimeMS)))
+}
+
+func (s *Store) forgedSpan() span {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.vetted.forged.has(seconds(time.UnixMilli(ref.TimeMS)))
+	return s.vetted.forged
 }
 
 // retract does the work of Vet, if there is any.
