@@ -43,6 +43,8 @@ The scripts ran real processes, once each. All exited 1 on 255bbc7b, but K302's,
 
 In the trial, 255bbc7b had left 3,661 late campaigns unlisted in some folders. The trial opened those whole, listed them, and repeated none of 20 that had lapsed. `e2e/upgrade` now has smaller such folders. Our first try at writing those lost nothing, since the late holder's own log had it prove its mail.
 
+A tester then found that the refill [skipped true summaries after a departure](bugs/restores-after-a-departure-listed-campaigns-again.md). That is fixed.
+
 ## Costs
 
 | a start with a full archive: 512 MiB, or 12 million notes | the trial | now |
