@@ -52,6 +52,7 @@ In the run with seed 451, counting fell behind through both roster changes, and 
 Nodes refused most mail for 40 s. **All tallies were still stale when the run ended,** which looks like J221, and the wiped nodes still said `memory_unread`. Of those 714 stale tallies, 707 had every holder, and seven had none. With no current tally at the end, two rules had no place for their planted fault.
 
 The 17 stale tallies of seed 452 were all of items that liars claimed, in a committee of which they were a third. Only five of its eight honest members signed. That is U271.
+Withholding alone does not bring it about among 36 simulated planes. A third of each committee dropped every question, answer and Level, in three arrangements of their seats, and none of 144 tallies was stale. Those liars did not claim the item.
 
 | check | seed | result |
 |---|---|---|

@@ -8,6 +8,13 @@ Each file tells how a bug was found, its cause, and what was done about it. Sear
 |---|---|
 | O404 | [An exodus left every tally stale, with no warning](an-exodus-left-tallies-stale-with-no-warning.md) |
 | K312, K344 | [A bystander's word was too easily taken](a-bystanders-word-was-too-easily-taken.md) |
+| L300, L304 | [A checkpoint syncs each file in turn](a-checkpoint-syncs-each-file-in-turn.md) |
+| L303 | [A half full disk slows catching up](a-half-full-disk-slows-catching-up.md) |
+| K309 | [A trusted snapshot denies a listing](a-trusted-snapshot-denies-a-listing.md) |
+| K315 | [A wrong clock misdated claims](a-wrong-clock-misdated-claims.md) |
+| K350 | [Nodes were current while counting was behind](nodes-were-current-while-counting-was-behind.md) |
+| K319, K321, K323 | [Wanted mail and its lookalikes share a verdict](wanted-mail-and-its-lookalikes-share-a-verdict.md) |
+| K310, K311, K314, K318, K322, K324, K325 | [Losses that only the manual named](losses-that-only-the-manual-named.md) |
 | V310, V311 | [A cut leaves some mail unsaved](a-cut-leaves-some-mail-unsaved.md) |
 | K308 | [A filter hides a late second wave](a-filter-hides-a-late-wave.md) |
 | P5 | [A general reboot hid a return to snapshots](a-general-reboot-hid-snapshots.md) |

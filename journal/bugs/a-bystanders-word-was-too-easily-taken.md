@@ -10,3 +10,4 @@ That word is now neither given nor taken while slow rows wait. So a committee th
 **What remains, by reading.** Liars who are all of most members' paths can still mend a wiped committee. A version that is hidden from a committee for over four epochs can hide its receipts. A tally that does without a wiped spare goes by its keepers' `missed`, which ignores slow rows.
 
 **Tests.** `TestAWipedHomeTakesNoBystandersWordWhileSlowRowsWait` and `TestOneLiarIsNoBystander`.
+`TestLiarsOnMostPathsMendNoWipedHome` shows the first of what remains, and is expected to fail. Two committees of five are wiped, and three liars in one are the paths of three members of the other. With one liar, `TestLiarsOnAFewPathsMendNoWipedHome` passes.

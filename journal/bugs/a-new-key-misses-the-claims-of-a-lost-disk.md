@@ -15,3 +15,4 @@
 **What remains,** by reading. Other committees' rows do not come back beyond 4,096 members, where nobody visits. Nor do they if the member is away for those twelve epochs, or after an import with no loss (K310).
 
 **Tests.** `TestAClaimListsAfterItsHolderHasLostItsDiskAndChangedItsKey`, `TestWhichUnmarkedClaimsAreSignedAnew` and `TestClaimsInEveryCommitteeOutlastAWipeAndANewKey`. Without the visits, the last left 4 of 12 unlisted after an early wipe, and all 12 after a wipe as the version began.
+`TestClaimsOutlastAWipeANewKeyAndALongAbsence` is expected to fail: the member is back after thirteen epochs, and none of 12 campaigns is listed. After four, `TestClaimsOutlastAWipeANewKeyAndAShortAbsence` passes.

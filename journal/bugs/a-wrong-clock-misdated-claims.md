@@ -24,3 +24,5 @@ A claim that was signed under a fast clock, with under half of the neighbours he
 **Attacked.** With clocks that are never compared, and crashes under a slow one, which led to signing again and to the newest update's time. A node also answered 404 for an undated claim that it had taken, and now calls it `pending`.
 
 **Found by** a review of `2365766`.
+
+**The lost claim is K315.** `TestAClaimTakenWithASlowClockOutlivesAReboot` shows it, and is expected to fail. Its control is `TestAClaimTakenWithATrueClockOutlivesAReboot`.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/plane"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -50,5 +51,37 @@ func TestOneLiarIsNoBystander(t *testing.T) {
 	for range 6 {
 		w.run(w.Genesis.Epoch)
 		w.wantWholeOrStale(0, r)
+	}
+}
+
+// wipeAHomeBehindLiars has liars on the paths of some of a home's five members. All lose their disks, and the liars say that they have lost and missed nothing.
+func wipeAHomeBehindLiars(t *testing.T, paths int) {
+	w := newWorld(t, 10, 1, shape(5, 1))
+	r := w.save(w.item(0), w.Layout.At(1, 4))
+	w.run(2 * time.Second)
+	lies := func(id roster.ID) bool { at := w.Layout.PlaceOf(id); return at.Committee != 0 && at.Seat < paths }
+	w.wipe(w.Roster.IDs()...)
+	w.tamper = func(from, _ roster.ID, m wire.Message) []wire.Message {
+		if level, err := plane.ReadLevel(m.Body); lies(from) && m.Kind == wire.Level && err == nil {
+			level.Statement = plane.Statement{Eras: []plane.Era{{Version: 1}}}
+			m.Body = level.Pack()
+		}
+		return []wire.Message{m}
+	}
+	for range 4 {
+		w.run(w.Genesis.Epoch)
+		w.wantWholeOrStale(w.Layout.At(0, 0), r)
+	}
+}
+
+func TestLiarsOnAFewPathsMendNoWipedHome(t *testing.T) {
+	t.Parallel()
+	wipeAHomeBehindLiars(t, 1)
+}
+
+func TestLiarsOnMostPathsMendNoWipedHome(t *testing.T) {
+	t.Parallel()
+	if !knownbug.Open(t, "K344", `^a tally lacks peer \d+'s saved report, and is not stale`) {
+		wipeAHomeBehindLiars(t, 3)
 	}
 }
