@@ -11,8 +11,7 @@ Each file tells how a bug was found, its cause, and what was done about it. Sear
 | L300, L304 | [A checkpoint syncs each file in turn](a-checkpoint-syncs-each-file-in-turn.md) |
 | L303 | [A half full disk slows catching up](a-half-full-disk-slows-catching-up.md) |
 | K309 | [A trusted snapshot denies a listing](a-trusted-snapshot-denies-a-listing.md) |
-| K315 | [A wrong clock misdated claims](a-wrong-clock-misdated-claims.md) |
-| K350 | [Nodes were current while counting was behind](nodes-were-current-while-counting-was-behind.md) |
+| K3, K315 | [A claim taken at a start, under a wrong clock, never counted](a-wrong-clock-misdated-claims.md) |
 | K319, K321, K323 | [Wanted mail and its lookalikes share a verdict](wanted-mail-and-its-lookalikes-share-a-verdict.md) |
 | K310, K311, K314, K318, K322, K324, K325 | [Losses that only the manual named](losses-that-only-the-manual-named.md) |
 | V310, V311 | [A cut leaves some mail unsaved](a-cut-leaves-some-mail-unsaved.md) |
@@ -40,7 +39,7 @@ Each file tells how a bug was found, its cause, and what was done about it. Sear
 | J84, J90, J92, J93, J94 | [A member that had been away vouched for those that lost their disks](an-absent-member-vouched-for-lost-disks.md) |
 | J102 | [After a reseed, late newcomers look like lost disks](late-newcomers-look-like-lost-disks-after-a-reseed.md) |
 | B4, U8, P5 = H11, W1, H16, O15, B9 | [Members that had lost reports took themselves for whole](members-that-had-lost-reports-took-themselves-for-whole.md) |
-| L130 b and c, U21, U22; L131 | [Nodes were current while counting was behind](nodes-were-current-while-counting-was-behind.md) |
+| L130 b and c, U21, U22, K350; L131 | [Nodes were current while counting was behind](nodes-were-current-while-counting-was-behind.md) |
 | B2, O13, O10, O11 | [Old and withdrawn votes were carried, and a used invitation worked again](old-votes-were-carried.md) |
 | K7 | [Pausing half of a jury made every peer stale](half-a-jury-stopped-the-network.md) |
 | L130 | [Full machines list little](full-machines-list-little.md) |
@@ -265,7 +264,6 @@ These were closed, or went with the first counting plane, so a file may still ca
 | Y24 | [Two relays' arrears made every node stale while two others were down](two-relays-arrears-made-all-stale.md) |
 | T130, U26 | [Most peers doubted for a moment after a roster change](all-doubt-after-a-roster-change.md) |
 | A28 | [The larger side of a split denies what the smaller listed just after it](the-larger-side-denies-what-the-smaller-listed-early-in-a-split.md) |
-| K3 | [A claim taken at a start, under a wrong clock, never counted](a-wrong-clock-misdated-claims.md) |
 | N17 | [Remembered listings were lost in a crash](crash-forgets-listings.md) |
 | P11 | [A node denied listed items as it woke from a pause](a-node-denied-listings-as-it-woke.md) |
 | Y66 | [An entry that was never shown paid its debt](a-held-entry-paid-a-debt.md) |

@@ -18,7 +18,7 @@
 - Having a large relay refuse at a quarter of an epoch's planned listings. Five relays then drifted apart, and only 2,998 and 5,257 of 20,000 campaigns were accepted by all within an epoch. With three quarters, and the juries' recent rate added, 17,202 were, but the slowest took 23 s. We chose two thirds. With debts and no refusal at all, the one core listed about 70 a second, and 8,242 items were still unlisted after 67 s.
 
 **What remains (L131).** A backlog at a minority of the relays makes nobody stale. After the cut of 11 among 36, 29 of 111 counts were still too low at their deadline, for up to 12 s. No rule can mend that: those relays look just like a third of liars who were silent and then sent backdated claims, and answers are owed despite those.
-With epochs under 90 s, peers that are not jurors can be current for up to eight seconds past the deadline.
+With epochs under 90 s, peers that are not jurors can be current for up to eight seconds past the deadline (K350). That is by reading. With one committee of 18 or 24, a jury of 12 or 18 and epochs of 20 s, a stalled recount made every peer stale in time.
 
 **Tests.** `TestNoCountIsShownAsSurePastItsDeadline` (internal/lab/ambush), `TestLargeRelaysConfirmNoMoreThanIsListedInTime` (internal/lab/sim). `TestNoCountIsShownAsSureWhileItsHoldersAreCutOff` is expected to fail.
 
