@@ -1,6 +1,6 @@
 # Simulations that pass by their draws
 
-The simulations of overload repeat exactly, but any change to the core redraws them. While the fixes of [the bugs at 255bbc7b](at-255bbc7b/README.md) were merged, we ran them on four commits. These failed on at least one.
+The simulations of overload repeat exactly, but any change to the core redraws them. While the fixes of [the bugs at 255bbc7b](at-255bbc7b/README.md) were merged, we ran them on six commits. These failed on at least one.
 
 | test | how it failed | cause | what we did |
 |---|---|---|---|
@@ -11,6 +11,7 @@ The simulations of overload repeat exactly, but any change to the core redraws t
 | `TestFullLinesGoOnListingWhileLiarsMisstateThePace` | a listing took 7.6 s, where 7 are allowed | not traced. It took 5.6 to 6.4 s on the next commit, likewise | **nothing** |
 | `TestSlowCampaignsAreListed/56` | three peers were stale in a listing's epoch | not traced | **nothing** |
 | `TestASliceListsDrawnClaims` | an item was never listed | it had a stranded holder, and had formerly been drawn again | [more resends, and a longer watch for such items](resends.md#a-stranded-item-in-the-slice) |
+| `TestThinLinesStayCurrentWhileFastPeersListAFlood` | a peer was stale for 5.1 s, where 5 are allowed | M240, redrawn by the change below | **nothing,** but for keeping that change to crowded machines |
 | `TestTheSeedWithOneSoundWitnessTooFew` | it was marked for U19, and passed | its seed no longer shows that limit | removed its mark. Another seed still shows it |
 
 No other limit, and no load or seed, was changed. But those with "nothing" pass today by luck, and show bugs that are open. [The one budget](one-budget.md) should be judged on many seeds of them.
@@ -21,4 +22,4 @@ With seeds 1 to 4, the worst wait was 18, 18, 31 and 24 s at 4eeaf1a6, where 20 
 
 We first blamed the mend of L301, and then the size of a relay's own backlog. Taking the one out, or cutting the other by a quarter, moved the worst wait by 2 s at most. Nodes accept about 7,000 campaigns in nine seconds, before anything tells them to stop.
 
-The latest items were not the last to come. Each had been offered to a jury that then retired, and its next try waited behind the whole backlog. An item with loud holders now keeps its place in that queue. With seeds 1 to 6, the worst waits are 19, 18, 22, 22, 17 and 19 s. **Two of six still fail,** since the backlog itself is too long (U230).
+The latest items were not the last to come. Each had been offered to a jury that then retired, and its next try waited behind the whole backlog. On a crowded machine, an item with loud holders now keeps its place in that queue. With seeds 1 to 6, the worst waits are 19, 18, 22, 22, 17 and 19 s. **Two of six still fail,** since the backlog itself is too long (U230).

@@ -6,6 +6,7 @@ Each file tells how a bug was found, its cause, and what was done about it. Sear
 
 | code | bug |
 |---|---|
+| X403, X406 | [A sweep moved mail that was allowed by something that its copy had not kept](sweep-moved-mail-allowed-by-what-was-not-kept.md) |
 | O404 | [An exodus left every tally stale, with no warning](an-exodus-left-tallies-stale-with-no-warning.md) |
 | K312, K344 | [A bystander's word was too easily taken](a-bystanders-word-was-too-easily-taken.md) |
 | L300, L304 | [A checkpoint syncs each file in turn](a-checkpoint-syncs-each-file-in-turn.md) |
@@ -137,6 +138,10 @@ These were closed, or went with the first counting plane, so a file may still ca
 
 | code | bug |
 |---|---|
+| | [A test's Postfix hung after a reload](a-tests-postfix-hung-after-a-reload.md) |
+| | [One user blocked every report](one-user-blocked-every-report.md) |
+| H403 | [Restores after a departure listed campaigns again](restores-after-a-departure-listed-campaigns-again.md) |
+| X401, X407, X402 | [Dovecot's recipe lost a report, showed its queue, and let a report overtake its withdrawal](the-recipes-queue-lost-and-reordered-words.md) |
 | O401 | [A fast clock at an authority froze the roster](a-fast-clock-froze-the-roster.md) |
 | O405 | [A late version voided true certificates](a-late-version-voided-certificates.md) |
 | K340 | [A `Bcc` stayed while the milter was down](a-bcc-stayed-while-the-milter-was-down.md) |
