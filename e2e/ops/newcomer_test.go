@@ -23,9 +23,9 @@ func checkNewcomer(t *testing.T, dist string) {
 		tallyfold send /usr/share/doc/tallyfold/contrib/sample/phish.eml && exit 1
 		sudo tallyfold connect rspamd --rspamd 127.0.0.1:1 && exit 1
 		test ! -e /etc/rspamd/local.d/tallyfold.lua
-		sudo tallyfold connect rspamd
+		sudo SLOW_START=16 tallyfold connect rspamd
 		sudo tallyfold doctor
-		kill $(cat /run/tallyfold-milter.pid); sleep 1
+		kill $(cat /run/tallyfold-milter.pid); timeout 30 tail --pid $(cat /run/tallyfold-milter.pid) -s 0.1 -f /dev/null
 		sudo tallyfold doctor && exit 1
 		sudo tallyfold connect postfix --undo
 		sudo tallyfold doctor && exit 1

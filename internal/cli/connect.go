@@ -166,7 +166,7 @@ func checkMilter(ctx context.Context, milter string) error {
 func (o connectPostfixOptions) try(ctx context.Context, out io.Writer, postfix *connect.Postfix, ports []connect.Setting) error {
 	seen := "Postfix reaches the milter, and the milter reaches its node."
 	for _, port := range ports {
-		switch err := patiently(ctx, func() error { return postfix.Probe(ctx, port) }); {
+		switch err := patiently(ctx, reloadPatience, func() error { return postfix.Probe(ctx, port) }); {
 		case errors.Is(err, connect.ErrRefused):
 			seen = fmt.Sprintf("The path was not tried, since at %s %v.", port, err)
 		case err != nil:
@@ -185,9 +185,9 @@ func (o connectPostfixOptions) try(ctx context.Context, out io.Writer, postfix *
 	return nil
 }
 
-// patiently returns the last error, if try does not succeed within reloadPatience.
-func patiently(ctx context.Context, try func() error) error {
-	until := time.Now().Add(reloadPatience)
+// patiently returns the last error, if try does not succeed in time.
+func patiently(ctx context.Context, patience time.Duration, try func() error) error {
+	until := time.Now().Add(patience)
 	for {
 		if err := try(); err == nil || time.Now().After(until) || !remote.Sleep(ctx, 500*time.Millisecond) {
 			return err

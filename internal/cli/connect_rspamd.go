@@ -7,6 +7,7 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/samber/lo"
 	"github.com/spf13/cobra"
@@ -14,6 +15,9 @@ import (
 	"tallyfold.org/tallyfold/internal/mail/connect"
 	"tallyfold.org/tallyfold/internal/node/access"
 )
+
+// restartPatience is what systemd gives a service to start. Rspamd's unit does not wait while it compiles its rules.
+const restartPatience = 90 * time.Second
 
 type connectRspamdOptions struct {
 	changeFlags
@@ -64,7 +68,7 @@ func (o connectRspamdOptions) run(ctx context.Context, out io.Writer) error {
 		}
 		return o.restart(ctx, out, connect.Rspamd(dir), changes)
 	}
-	return o.try(ctx, out)
+	return o.try(ctx, out, reloadPatience)
 }
 
 // restart takes the changes back, unless Rspamd then works.
@@ -72,7 +76,7 @@ func (o connectRspamdOptions) restart(ctx context.Context, out io.Writer, rspamd
 	err := systemctl(ctx, "try-restart", "rspamd")
 	restarted := err == nil
 	if restarted {
-		if err = o.try(ctx, out); err == nil {
+		if err = o.try(ctx, out, restartPatience); err == nil {
 			return nil
 		}
 	}
@@ -83,12 +87,13 @@ func (o connectRspamdOptions) restart(ctx context.Context, out io.Writer, rspamd
 	return fmt.Errorf("the files are as they were, since %w", errors.Join(err, again))
 }
 
-func (o connectRspamdOptions) try(ctx context.Context, out io.Writer) error {
+func (o connectRspamdOptions) try(ctx context.Context, out io.Writer, patience time.Duration) error {
 	if o.undo {
 		return nil
 	}
+	fmt.Fprintf(out, "Waiting up to %.0f seconds for Rspamd.\n", patience.Seconds())
 	var milterAhead bool
-	if err := patiently(ctx, func() (err error) { milterAhead, err = connect.ProbeRspamd(ctx, o.address); return err }); err != nil {
+	if err := patiently(ctx, patience, func() (err error) { milterAhead, err = connect.ProbeRspamd(ctx, o.address); return err }); err != nil {
 		return fmt.Errorf("%w; see that Rspamd and the milter run, and that --rspamd and --scan name their ports", err)
 	}
 	fmt.Fprintln(out, lo.Ternary(milterAhead, "Rspamd has scored a test message by the milter's header.", "Rspamd has shown a test message to the scan port, and that to its node."))

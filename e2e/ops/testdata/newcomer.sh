@@ -19,6 +19,7 @@ postconf -e 'myhostname = mx.example.org' 'mydestination = $myhostname, localhos
 postfix start 2>/dev/null
 
 # systemd does not run here. This starts a unit's command as its user, with its folder and its environment, and with none of its confinement.
+# The command takes SLOW_START seconds longer to start, as on a busy machine.
 mkdir -p /run/systemd/system
 cat >/usr/local/bin/systemctl <<'END'
 #!/bin/bash
@@ -34,7 +35,7 @@ for name; do
 	user=$(field User) group=$(field Group) state=$(field StateDirectory)
 	[ -z "$state" ] || { mkdir -p "/var/lib/$state" && chown -R "$user:$group" "/var/lib/$state"; }
 	[ -z "$(field EnvironmentFile)" ] || . "$(field EnvironmentFile)"
-	eval "setpriv --reuid $user --regid ${group:-$user} --clear-groups $(field ExecStart)" ">>/var/log/$name.log 2>&1 &"
+	eval "(sleep ${SLOW_START:-0}; exec setpriv --reuid $user --regid ${group:-$user} --clear-groups $(field ExecStart))" ">>/var/log/$name.log 2>&1 &"
 	echo $! >"/run/$name.pid"
 done
 END
