@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -112,6 +113,8 @@ func madeUpKey(i int) (key sig.PublicKey) {
 
 // freeAddress is in 127.252/16, which no cluster leases.
 func freeAddress(t testing.TB) string {
+	syscall.ForkLock.RLock() // A child that was forked meanwhile would keep the listener open until its exec.
+	defer syscall.ForkLock.RUnlock()
 	l := rulestest.Must(net.Listen("tcp", fmt.Sprintf("127.252.%d.%d:0", rand.IntN(256), 1+rand.IntN(254))))
 	must(t, l.Close())
 	return l.Addr().String()

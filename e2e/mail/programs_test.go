@@ -65,6 +65,9 @@ func freeAddress(t testing.TB) string {
 	t.Helper()
 	lease, err := ownHost()
 	must(t, err)
+	// A child that was forked meanwhile would keep the trial listener open until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	for {
 		address := fmt.Sprintf("%s:%d", lease.Addr().(*net.TCPAddr).IP, 2000+portsGiven.Add(1))
 		// Another program may have the port on every address.
