@@ -11,7 +11,6 @@ Each file tells how a bug was found, its cause, and what was done about it. Sear
 | V310, V311 | [A cut leaves some mail unsaved](a-cut-leaves-some-mail-unsaved.md) |
 | K308 | [A filter hides a late second wave](a-filter-hides-a-late-wave.md) |
 | P5 | [A general reboot hid a return to snapshots](a-general-reboot-hid-snapshots.md) |
-| Q400, Q402 | [Members that had been away let a rolled-back majority vouch](a-rolled-back-majority-was-mended.md) |
 | Q401 | [Old true reports lift the limit on floods](old-true-reports-lift-the-flood-limit.md) |
 | K305 | [A listing that lapsed in an outage was never shown](a-listing-that-lapsed-in-an-outage-was-never-shown.md) |
 | W402, W403 | [A lying source can name any holder](a-lying-source-named-any-holder.md) |
@@ -174,6 +173,7 @@ These were closed, or went with the first counting plane, so a file may still ca
 | X301, Z310 | [`connect postfix` overrode a site's settings](connect-overrode-a-sites-settings.md) |
 | X304, Z311, X305 | [`connect` and `doctor` vouched for a header that they had not seen](connect-vouched-for-a-header-it-had-not-seen.md) |
 | V303 | [A node refused mail while its disk was full of expired shelves](expired-shelves-filled-the-disk.md) |
+| Q400, Q402 | [Members that had been away let a rolled-back majority vouch](a-rolled-back-majority-was-mended.md) |
 | Q302 | [Forged names lifted the limit on floods](forged-names-lifted-the-flood-limit.md) |
 | Q301 | [One liar buried a campaign with forgeries](forgeries-buried-a-campaign.md) |
 | | [Forgeries took a seal's turn](forgeries-took-a-seals-turn.md) |

@@ -12,7 +12,7 @@ We first thought of dropping the rule for all who are heard. But a loss casts a 
 
 **Cost.** After a power cut of two thirds of a committee, its tallies are stale until operators act, or for a window. Lookups, receipts and readiness come back as before. The same goes for containers that do not share the host's `/dev/shm`, when most restart together.
 
-**What remains.** Disks that are rolled back with no reboot and no other sign look like a mere restart: `TestSignersThatAllFailBackSignNoLowCount` is expected to fail. And if over a third stayed, but were cut off when the report was saved, they lift the doubt of the rest.
+**What remains.** Disks that are rolled back with no reboot and no other sign look like a mere restart: `TestSignersThatAllFailBackSignNoLowCount` is expected to fail. And if over a third stayed, and noticed no cut although they lack the report, they lift the doubt of the rest. At first any who had been away did so: see [Q400](a-rolled-back-majority-was-mended.md), whose fix costs tallies from half of a committee on.
 
 **Tests.** `TestKeepersThatAreAllRebootedFromSnapshotsSignNoLowCount`. Five scenes wanted tallies back after a general reboot. They now want them back after the operators' word, and none low before it:
 `TestTalliesAreBackSecondsAfterOperatorsHaveVouchedForAPowerCut`, `TestAGeneralPowerCutCostsSecondsUnlessMostDisksMayBeSnapshots`, `TestARebootedKeeperDoesNotVouchForItself`, `TestSnapshotsOfAMajorityVouchForNothingWhileTheRestAreAway`, and one of `TestAllSignAgainWhereNoReportIsLost`.

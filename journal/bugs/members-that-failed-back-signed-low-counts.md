@@ -18,4 +18,6 @@ Five of seven moved to copies of their folders, one at a time. A report was save
 
 **What remains.** Mates keep the date in memory, and under its signer's key of the time. If all of them have restarted too, this is what is left of [P5](a-general-reboot-hid-snapshots.md), and the manual's `touch` is needed.
 
+At first a reminder could be undone by mates that had yet to get theirs: see [Q402](a-rolled-back-majority-was-mended.md).
+
 **Tests.** `TestMatesRemindThoseWhoFailBackOfTheirSpares`, `TestMembersThatFailBackInTurnCostNoTally` and `TestNoLiarCanRemindAMemberOfALossThatItHasNotHad`.

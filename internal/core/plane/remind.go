@@ -25,6 +25,8 @@ type reminder struct {
 	ownLoss Loss
 	// losses has the latest of each member that has been a mate in this run.
 	losses map[roster.ID]Loss
+	// wasReminded says that a mate has shown this peer a loss in this run.
+	wasReminded bool
 }
 
 func lossBody(lost uint64) []byte { return binary.BigEndian.AppendUint64(nil, lost) }
@@ -84,5 +86,17 @@ func (p *Plane) takeReminder(f *follower, loss Loss) {
 	f.reminded = true
 	if p.seat.Rules.SignedBy(rules.Signature{Member: p.seat.Self, Bytes: loss.Signature[:]}, LossDomain, lossBody(loss.Lost)) {
 		p.lose()
+		p.wasReminded = true
 	}
 }
+
+// onceReminded returns what a mate will state when it has taken this peer's reminder.
+func (p *Plane) onceReminded(id roster.ID, s Statement) Statement {
+	if lost := p.losses[id].Lost; s.Lost < lost && lost <= p.untouched() {
+		return Statement{Lost: Never, Rebooted: Never}
+	}
+	return s
+}
+
+// remindedOwnOf is ownOf for a peer that has lost its disk. A mate that has yet to catch up since its start may have a reminder coming.
+func remindedOwnOf(e Era) uint64 { return max(e.Own, e.Away) }

@@ -100,8 +100,9 @@ type committee struct {
 	eras []Era
 	// stayed is how many of them have caught up since their last start, reboot or cut.
 	stayed int
-	// rebooted is how many may run from snapshots, for all that they know.
-	rebooted int
+	// doubting is how many doubt their disks. rebooted says that one of those may run from a snapshot, and so state too much.
+	doubting int
+	rebooted bool
 	// lost is the first epoch that none of their losses has touched.
 	lost uint64
 }
@@ -115,8 +116,8 @@ func (p *Plane) committeeOf(h hearing, v *rules.Version, index int) committee {
 			if e.Away == 0 && e.Doubt == 0 {
 				c.stayed++
 			}
-			if e.Doubt > p.floor() && s.rebootedLast() {
-				c.rebooted++
+			if e.Doubt > p.floor() {
+				c.doubting, c.rebooted = c.doubting+1, c.rebooted || s.rebootedLast()
 			}
 			e.Away = p.away(e)
 			c.eras, c.lost = append(c.eras, e), max(c.lost, s.Lost)
@@ -130,9 +131,9 @@ func (p *Plane) away(e Era) uint64 { return lo.Ternary(e.Away+awayEpochs <= p.no
 
 func (c committee) whole() bool { return len(c.eras) == c.size }
 
-// sure says whether doubts can be ignored: an honest disk that is no snapshot is then heard, or all disks are, and too few for a receipt may be snapshots.
+// sure says whether doubts can be ignored: an honest disk that is no snapshot is then heard, or all disks are, and too few for a receipt may be snapshots or lost.
 func (c committee) sure() bool {
-	return 3*c.stayed > c.size || c.whole() && 2*c.rebooted <= c.size
+	return 3*c.stayed > c.size || c.whole() && (!c.rebooted || 2*c.doubting <= c.size)
 }
 
 // unbroken says whether absences can be ignored. If all have started again, anything may have happened to their disks.

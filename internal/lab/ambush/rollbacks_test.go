@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -27,12 +26,10 @@ func TestThoseWhoWereAwayLiftNoDoubtOfAMajoritysSnapshots(t *testing.T) {
 			w.restart(three...)
 			w.trustDisks = false
 		}},
-		"they are cut off": {func(w *world) { w.setApart(three...); w.runEpochs(2) }, func(w *world) { w.setApart() }},
+		"one of the four is wiped instead": {func(w *world) { w.kill(three...) }, func(w *world) { w.wipe(3); w.restart(three...) }},
+		"they are cut off":                 {func(w *world) { w.setApart(three...); w.runEpochs(2) }, func(w *world) { w.setApart() }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.Open(t, "Q400", lowTally) {
-				return
-			}
 			w := newTown(t, 7, 10*time.Second, withAnHour)
 			item := w.item(evidence.Claim)
 			w.save(item, 1)
@@ -76,9 +73,6 @@ func TestThoseWhoHaveYetToBeRemindedOfAFailBackMendNobody(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.Open(t, "Q402", lowTally) {
-				return
-			}
 			w := newTown(t, 7, 10*time.Second, withAnHour)
 			item := w.item(evidence.Claim)
 			w.save(item, 6)
