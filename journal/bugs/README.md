@@ -137,6 +137,8 @@ These were closed, or went with the first counting plane, so a file may still ca
 
 | code | bug |
 |---|---|
+| | [A port that a test had found free was in use](a-free-port-was-held-by-a-fork.md) |
+| | [`connect rspamd` gave up on an Rspamd that was starting](connect-gave-up-on-a-starting-rspamd.md) |
 | | [A test's Postfix hung after a reload](a-tests-postfix-hung-after-a-reload.md) |
 | | [One user blocked every report](one-user-blocked-every-report.md) |
 | H403 | [Restores after a departure listed campaigns again](restores-after-a-departure-listed-campaigns-again.md) |
