@@ -106,7 +106,7 @@ func (j *Juror) TakeProof(now role.Moment, from roster.ID, m wire.Message, proof
 		}
 	}
 	wanted := j.isNews(p, entry) || j.demanded(now, p.key) && !j.supports(p) || j.undercuts(now, p.key, holders)
-	if wanted && j.hears(proof.Item) && !j.repeats(proof, entry) && !j.awaitsPast(proof) {
+	if wanted && j.hears(proof.Item) && !j.repeats(proof, entry) && !j.awaitsPast(now, proof) {
 		suspect := role.Offence{Link: from, Kind: m.Kind}
 		if j.seat.Router.Unchecked(from, m) {
 			suspect.Carried, suspect.Origin = true, m.Origin

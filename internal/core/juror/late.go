@@ -8,6 +8,7 @@ package juror
 import (
 	"github.com/samber/lo"
 
+	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 )
@@ -17,8 +18,8 @@ func (j *Juror) repeats(proof rules.Proof, e rules.Entry) bool {
 	return proof.Late() && j.list.Covered(e.Item, proof.CountedIn) >= e.Count && !j.list.Has(e)
 }
 
-func (j *Juror) awaitsPast(proof rules.Proof) bool {
-	return proof.Late() && j.list.Refilling(proof.CountedIn)
+func (j *Juror) awaitsPast(now role.Moment, proof rules.Proof) bool {
+	return proof.Late() && j.list.Refilling(proof.CountedIn, now.Epoch)
 }
 
 func (j *Juror) doubts(proof rules.Proof) bool {

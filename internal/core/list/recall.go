@@ -50,13 +50,19 @@ func (l *List) Recalled(epoch uint64) {
 }
 
 // Refilling says whether lapsed entries that matter to an epoch may have been missed, and their summaries are yet to come.
-func (l *List) Refilling(countedIn uint64) bool {
+//
+// A list that is epochs behind now answers as it will once it has caught up. Otherwise, after an outage,
+// the jurors that catch up last would take proofs that the rest refuse, and every ballot with one of those would sink.
+func (l *List) Refilling(countedIn, now uint64) bool {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	m, since := l.lapsed, firstCovering(countedIn)
-	if m == nil || since >= l.oldest {
+	m, since, oldest := l.lapsed, firstCovering(countedIn), l.oldest
+	if due := rules.Before(now, rules.Retain); oldest+1 < due {
+		oldest = due
+	}
+	if m == nil || since >= oldest {
 		return false
 	}
-	away := max(m.followed, m.recalled) < l.oldest+rules.Retain-1
+	away := max(m.followed, m.recalled) < oldest+rules.Retain-1
 	return away || since < m.wholeFrom && m.recalled < m.wholeFrom+rules.Retain
 }

@@ -1,6 +1,7 @@
 package ambush
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -28,6 +29,33 @@ func TestTheRestAreReadyInTheFirstEpochAfterAnExodusThoughSomeStayAway(t *testin
 	w.save(item, rest[3])
 	w.wantListed(item, rest[0], 4)
 	w.wantHolder(rest[7], item, w.epoch(), rest[0])
+}
+
+// Mail goes on through the outage, so late proofs reach the jurors while their lists catch up, one after another.
+// If only some of them take those, ballots sink and the jury makes no pulse.
+func TestTheRestAreCurrentInTheFirstEpochAfterAnExodusThoughMailWentOn(t *testing.T) {
+	const from = 15
+	w := newTown(t, 20, 6*time.Second)
+	ids, random := slices.Clone(w.Roster.IDs()), rand.New(rand.NewPCG(0, 2))
+	rand.New(rand.NewPCG(0, 1)).Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	rest, gone := ids[:10], ids[10:]
+	mailUntil := func(among []roster.ID, done func() bool) {
+		for !done() {
+			item := w.item(evidence.Claim)
+			for _, i := range random.Perm(len(among))[:1+random.IntN(8)] {
+				w.deliver(item, among[i])
+			}
+			w.run(50 * time.Millisecond)
+		}
+	}
+	mailUntil(ids, func() bool { return w.epoch() >= 3 })
+	w.kill(gone...)
+	mailUntil(rest, func() bool { return w.epoch() >= from-roster.Notice })
+	w.giveVersion(without(w.Network, from, true, gone[2:]...), rest...)
+	mailUntil(rest, func() bool { return w.epoch() > from || w.countStale(rest...) == 0 })
+	if w.epoch() != from {
+		t.Errorf("in epoch %d, %d of them are stale, and the version began in %d", w.epoch(), w.countStale(rest...), from)
+	}
 }
 
 // Six are cut off from everyone. They have version 2, but not version 3, which follows at once and drops them. They meet in its time.
