@@ -253,7 +253,7 @@ func refusal(code int, body []byte) *Error {
 	if json.Unmarshal(body, &failure) != nil || failure.Error == "" {
 		return &Error{Code: code, Message: "the node gave no reason", Foreign: true}
 	}
-	return &Error{Standing: failure.Standing, Code: code, Message: failure.Error, Finding: failure.Finding}
+	return &Error{Standing: failure.Standing, Code: code, Message: failure.Error, Finding: failure.Finding, Foreign: code == http.StatusBadGateway || code == http.StatusGatewayTimeout}
 }
 
 // query encodes pairs of name and value, leaving out the empty values.

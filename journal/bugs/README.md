@@ -23,7 +23,7 @@ Each file tells how a bug was found, its cause, and what was done about it. Sear
 | W402, W403 | [A lying source can name any holder](a-lying-source-named-any-holder.md) |
 | K313 | [Reports that were `taken` were dropped beyond 20,000](taken-reports-were-dropped.md) |
 | C280, C281, C282 | [What runs across machines found](../streams-across-machines.md) |
-| U261 | [A new key misses the claims of a lost disk](a-new-key-misses-the-claims-of-a-lost-disk.md) |
+| U261, U262, O410, O412 | [A new key misses the claims of a lost disk](a-new-key-misses-the-claims-of-a-lost-disk.md) |
 | S281, S282 | [What a soak found in the plane of streams](../long-soak-fourth.md) |
 | U234 | [An unfinished hand-over left tallies stale](an-unfinished-hand-over-left-tallies-stale.md) |
 | K213 | [A bare majority waits after a reboot](../mending-the-handover.md) |

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `scan.TestAProxysErrorIsNoAnswer`.
+
+Another model then found that a proxy's 502 in JSON still passed for the node's own answer (O411). A node never gives 502 or 504, so those are now foreign whatever their form: `client.TestAGatewaysErrorIsForeignEvenInANodesForm`. A proxy's 503 in a node's form is still believed.
