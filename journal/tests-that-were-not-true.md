@@ -26,3 +26,18 @@ Each had a rule that met no message since the switch to streams, and had been ex
 | `TestALogIsReadOnceItsRosterVersionHasCome` | its rule is a guard, and its fault is the restart | a receipt that is asked for again fails it |
 
 `hush` and `reassure` did nothing, and no message had the purposes `Checks`, `Gaps` or `Pages`. They are gone.
+
+## Six planted bugs
+
+After this round's fixes, six bugs of `internal/lab/planted` no longer made their tests fail in the named words. No test had to change.
+
+| bug | cause | change |
+|---|---|---|
+| reports stay behind under the old roster | the audit of what is owed now ends the run before the checker speaks | it names the audit's words: confirmed by five holders, and never listed |
+| a saved report is left to its signers | the holder sends each saved report again, outside its streams | `also` takes that out |
+| a holder trusts its signers' disks | the same | the same |
+| a holder trusts the one member that brings it a receipt | the same; only one count was still low | the same |
+| a report is bound only for its home | the same | the same |
+| the counting window is not handed over | an asker now shows a member the reports that its count lacks, and the member signs again | `also` takes that out |
+
+For the last we first suspected the new end of a hand-over. But wiped members still took themselves for heirs, and signed. Among 7, 9, 12 and 33 members the bug showed even with the correction; among 56 it did not.
