@@ -58,6 +58,27 @@ func TestTheRestAreCurrentInTheFirstEpochAfterAnExodusThoughMailWentOn(t *testin
 	}
 }
 
+// Nobody can inherit from before the exodus, and two who have gone stay on the roster.
+func TestANewcomerAfterAnExodusIsReadyInItsFirstEpochThoughSomeStayAway(t *testing.T) {
+	const from, newcomer = 9, 20
+	w := newTown(t, 20, 6*time.Second)
+	rest, gone := w.Roster.IDs()[:10], w.Roster.IDs()[10:]
+	w.save(w.item(evidence.Claim), rest[:3]...)
+	w.kill(gone...)
+	w.runIntoEpoch(from - roster.Notice)
+	second := without(w.Network, from, true, gone[2:]...)
+	w.giveVersion(second, rest...)
+	w.runIntoEpoch(from)
+	w.run(4 * time.Second)
+	third, keys := admitting(second, from+4, 1)
+	w.giveVersion(third, rest...)
+	w.runIntoEpoch(from + 3)
+	w.add(keys[0], w.Roster, second.Roster, third.Roster)
+	w.runIntoEpoch(from + 4)
+	w.run(time.Second)
+	w.await("it to be ready", w.Genesis.Epoch-time.Second, func() bool { return !w.status(newcomer).CatchingUp })
+}
+
 // Six are cut off from everyone. They have version 2, but not version 3, which follows at once and drops them. They meet in its time.
 func TestPeersThatMeetAfterTheirVersionsFirstEpochDenyNothingThatTheNextLists(t *testing.T) {
 	const from = 6
