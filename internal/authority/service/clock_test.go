@@ -1,7 +1,6 @@
 package service
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -43,11 +42,8 @@ func TestAFastClockDatesNoVersion(t *testing.T) {
 			}
 			right := m.now
 			for m.now = right.Add(tc.leap); m.now.Before(right.Add(tc.leap + 3*m.genesis.Epoch)); m.tell(m.now.Add(-tc.leap), tc.heard, all...) {
-				m.now = m.now.Add(all[0].poll)
-				for _, s := range all {
-					if err := s.step(m.now); !errors.Is(err, errClockAhead) && !errors.Is(err, tc.want) {
-						t.Fatalf("it goes on by a wrong clock, with %v", err)
-					}
+				if m.poll(all...); all[0].Roster(0).Version > 1 {
+					t.Fatalf("it has signed a version from epoch %d", all[0].Roster(0).FromEpoch)
 				}
 			}
 			if status := all[0].status(m.now); status.Stuck != tc.want.Error() {
