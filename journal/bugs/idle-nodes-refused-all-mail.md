@@ -6,7 +6,7 @@
 
 **Cause.** A backed-up node numbers what it refuses, and calls the numbers at a pace. Numbers that never came again wasted their turns. The pace is at most twice what has lately been saved, so it fell to 28 a second, while the line grew by 1,000. Only 10 s with no refusal ended that, so a client that obeyed `Retry-After` prolonged it.
 
-**Fix.** A turn is no longer wasted. Once turns have gone untaken for as long as a relay needs to send a batch again, which is 2 s, they go to whoever comes. So a node takes mail at its pace from any client, and the pace grows. Relays that do send again keep their order, which matters in a network with no window.
+**Fix.** A turn is no longer wasted. Once turns have gone untaken for as long as a relay needs to send a batch again, which is 2 s, they go to whoever comes, unless the node is pressed. So a node takes mail at its pace from any client, and the pace grows. Relays that do send again keep their order, which matters in a network with no window.
 
 | option | why not |
 |---|---|

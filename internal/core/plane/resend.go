@@ -111,7 +111,7 @@ func (p *Plane) resumeResends() {
 	}
 }
 
-// resend sends the bundles that are due, at the pace of the holder's allowance.
+// resend sends the bundles that are due, at the pace of the holder's allowance. A pressed peer puts that off.
 func (p *Plane) resend() {
 	s := &p.resender
 	if !s.resumed {
@@ -119,7 +119,7 @@ func (p *Plane) resend() {
 	}
 	rate := max(leastAllowance, rules.Keepers*allowanceFactor*p.seat.PlannedMail())
 	s.pace.Resize(p.now.Mono, rate/max(1, p.now.Tempo), max(rate, PageRows))
-	for p.now.Connected && s.bundles.Due(p.now.Mono) && s.pace.Tokens(p.now.Mono) > 0 {
+	for p.now.Connected && !p.now.Pressed && s.bundles.Due(p.now.Mono) && s.pace.Tokens(p.now.Mono) > 0 {
 		b := s.bundles.Pop()
 		if s.filling[b.destination] == b {
 			delete(s.filling, b.destination)
