@@ -137,6 +137,8 @@ These were closed, or went with the first counting plane, so a file may still ca
 
 | code | bug |
 |---|---|
+| | [A newcomer waited for members that had gone in an exodus](a-newcomer-waited-for-members-gone-in-an-exodus.md) |
+| | [After an outage jurors disagreed on late proofs, and all stayed stale for an epoch](jurors-disagreed-on-late-proofs-after-an-outage.md) |
 | | [A port that a test had found free was in use](a-free-port-was-held-by-a-fork.md) |
 | | [`connect rspamd` gave up on an Rspamd that was starting](connect-gave-up-on-a-starting-rspamd.md) |
 | | [A test's Postfix hung after a reload](a-tests-postfix-hung-after-a-reload.md) |
