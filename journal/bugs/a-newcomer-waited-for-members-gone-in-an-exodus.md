@@ -6,7 +6,9 @@ A dropped peer came back in the version after a write-off. It was current, but n
 
 **Cause.** Nobody could inherit from before the exodus. A newcomer knows that once every former member has given all, but the write-off had kept two dead members on its roster. So it waited until the hand-over had stalled.
 
-**Fix.** In the version after a write-off, a connected member does not wait for mates that were on the write-off and have been silent for its first 4.5 seconds.
+**Fix.** In the version after a write-off, a connected newcomer does not wait for mates that were on the write-off and have been silent for its first 4.5 seconds.
+
+The first form of the fix held for every member. A model that had not written it saw that a member with a replaced disk would then be ready too early.
 
 **Cost.** If such a mate comes back later, the newcomer has been ready before it had that mate's reports. That was already so after the stall.
 
