@@ -22,4 +22,4 @@ So the silent and the restarted are a majority, which could have listed somethin
 | A firm head takes one sound vote fewer, and half of the neighbours vouch | A wrong answer. `TestAllButAMajorityDoNotVouchForWhatThatHasShown` has the numbers of the last seed, with honest peers for the silent ones. What they had shown is denied |
 | That, and a bare head takes one vote more | In that test a bare majority flags nothing any more. It breaks promise 5 to keep promise 4, and no flags are worse than no denials |
 
-**Expected to fail:** `TestTheSeedWithOneSoundWitnessTooFew`, `TestTheSeedWithLateLiarsAndOneSoundWitnessTooFew` (internal/lab/sim).
+**Expected to fail:** `TestTheSeedWithLateLiarsAndOneSoundWitnessTooFew` (internal/lab/sim). Seed 8300796 passes by its draws, and no fix made it do so.
