@@ -83,8 +83,9 @@ func (tr *mail) message() {
 	began, first := tr.now(), tr.epoch()
 	holders := pick(tr.serving(first, first), 1+rand.IntN(maxHolders))
 	var staying []*machine // the holders that accepted it, and are members for as long as it counts
-	reportedIn := map[*machine]uint64{}
+	calledIn, reportedIn := map[*machine]uint64{}, map[*machine]uint64{}
 	for _, m := range holders {
+		calledIn[m] = tr.epoch()
 		answer, err := m.api.Observe(tr.Ctx, []client.Observation{{Fingerprint: fingerprint}}, client.WaitDisk)
 		accepted := err == nil && answer.Results[0].Error == ""
 		if outage, _ := tr.outageSince(began); !outage && slices.Contains(tr.serving(first, tr.epoch()), m) {
@@ -101,9 +102,12 @@ func (tr *mail) message() {
 		tr.Go(func() { tr.audit(m, fingerprint, began, holders) })
 	}
 	for _, m := range pick(staying, 1) {
-		for later := range uint64(rules.Hold) {
-			tr.Go(func() { tr.awaitSaved(m, fingerprint, began, reportedIn[m]+later) })
-		}
+		tr.Go(func() {
+			dated := tr.dateOf(m, fingerprint, calledIn[m], reportedIn[m])
+			for later := range uint64(rules.Hold) {
+				tr.Go(func() { tr.awaitSaved(m, fingerprint, began, dated+later) })
+			}
+		})
 	}
 	ask := func(mayBeHeld bool) {
 		for _, m := range pick(tr.serving(tr.epoch(), tr.epoch()+1), askers) {
@@ -165,6 +169,20 @@ func (tr *mail) audit(m *machine, fingerprint string, began float64, holders []*
 	stranger := slices.ContainsFunc(tally.Holders, func(id uint32) bool { return !slices.Contains(may, id) })
 	twice := len(slices.Compact(slices.Sorted(slices.Values(tally.Holders)))) < len(tally.Holders)
 	tr.expect("once", m, !stranger && !twice && (tally.Count == nil || *tally.Count <= len(may)), "%.8s has holders %v, and may have %v", fingerprint, tally.Holders, may)
+}
+
+// dateOf returns the epoch of a claim's date. A call that waits at the node across an epoch's end
+// is dated by its arrival, though its answer names the epoch in which it was taken.
+func (tr *mail) dateOf(m *machine, fingerprint string, calledIn, reportedIn uint64) uint64 {
+	if calledIn >= reportedIn {
+		return reportedIn
+	}
+	report, err := m.api.Report(tr.Ctx, fingerprint, "", reportedIn)
+	if err != nil || report.ReportEpoch != reportedIn-1 {
+		return reportedIn
+	}
+	tr.say("%s dated %.8s in epoch %d, and took it in %d", m.name, fingerprint, report.ReportEpoch, reportedIn)
+	return report.ReportEpoch
 }
 
 // awaitSaved checks that a report has receipts from most of an epoch's committee, two epochs after its mail came.
