@@ -137,6 +137,7 @@ These were closed, or went with the first counting plane, so a file may still ca
 
 | code | bug |
 |---|---|
+| | [The growth tests took the epoch in an answer for a claim's date](the-growth-test-took-a-claims-epoch-for-its-date.md) |
 | | [A newcomer waited for members that had gone in an exodus](a-newcomer-waited-for-members-gone-in-an-exodus.md) |
 | | [After an outage jurors disagreed on late proofs, and all stayed stale for an epoch](jurors-disagreed-on-late-proofs-after-an-outage.md) |
 | | [A port that a test had found free was in use](a-free-port-was-held-by-a-fork.md) |
