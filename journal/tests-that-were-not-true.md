@@ -41,3 +41,18 @@ After this round's fixes, six bugs of `internal/lab/planted` no longer made thei
 | the counting window is not handed over | an asker now shows a member the reports that its count lacks, and the member signs again | `also` takes that out |
 
 For the last we first suspected the new end of a hand-over. But wiped members still took themselves for heirs, and signed. Among 7, 9, 12 and 33 members the bug showed even with the correction; among 56 it did not.
+
+## A second reading of the changed tests
+
+A model that had not written them read each test whose judgement changed. It ran none.
+
+| test | what it found | what we did |
+|---|---|---|
+| the slice's longer watch for stranded items | No other item gains time. But the longer horizon had moved the load to the next epoch's jury | the load is on the jury that sits again |
+| the account of what is owed | It is stricter. Tests that only ask for no violation do not print it, and a stale ending is called "had no time" | corrected the manual. **Both faults are open** |
+| the mail tests | As strict. Those of rewritten mail need the guide's optional line, so the default setup has lost that check | nothing. It is M69 |
+| the authority's clock | As strict on signing. The doubt is checked only at the end, at one authority | nothing |
+| planted bugs | Five also turn off resends or correction, so their first fault alone is not caught | nothing |
+| a full machine | Its seed passes, and seed 2 does not. A holder that is always pressed never resends, and keeps 65,536 resends at most | nothing. Count it as open, for [the one budget](one-budget.md) |
+
+Another model read [the growth tests' reading of a claim's date](bugs/the-growth-test-took-a-claims-epoch-for-its-date.md). It asks for as many epochs, by the same deadline.

@@ -13,3 +13,4 @@ It wants receipts in both epochs of the claim, by the same deadline. Nodes are u
 
 **Not fixed.** In the same job TestAuthoritiesVoteOnParameters had counts that lagged, and mail refused with 429. Both come with too little CPU,
 at 4eeaf1a6 too. With one core for a network it failed 1 run of 6 there, and 2 of 6 here. With half a core it failed 4 of 4 at each.
+CI now gives each network two cores. At half a core it made 2,540 to 3,174 complaints here, against 668 to 2,283, so nodes may need more CPU than they did.
