@@ -89,7 +89,8 @@ func (l *Liar) flushTaps() {
 	clear(l.stirred)
 }
 
-// sayLevel has a liar that withholds rows say that it has lost nothing. One that equivocates tells others that it has lost everything.
+// sayLevel has a liar that withholds rows say that it lacks nothing, though it keeps the date of loss that its mates have on record.
+// One that equivocates tells others that it has lost everything.
 func (l *Liar) sayLevel(to roster.ID, m *wire.Message) bool {
 	level, err := plane.ReadLevel(m.Body)
 	switch {
@@ -98,7 +99,7 @@ func (l *Liar) sayLevel(to roster.ID, m *wire.Message) bool {
 	case l.Does(trace.Equivocate) && to%2 == 0:
 		level.Statement = plane.Statement{Lost: plane.Never, Rebooted: plane.Never}
 	case l.Does(trace.Equivocate), l.deniesAll(), len(l.plan.buried) > 0:
-		level.Statement = spotless(m.Version)
+		level.Statement = plane.Statement{Lost: level.Statement.Lost, Eras: spotless(m.Version).Eras}
 	}
 	m.Body = level.Pack()
 	return true
