@@ -6,10 +6,12 @@ A dropped peer came back in the version after a write-off. It was current, but n
 
 **Cause.** Nobody could inherit from before the exodus. A newcomer knows that once every former member has given all, but the write-off had kept two dead members on its roster. So it waited until the hand-over had stalled.
 
-**Fix.** In the version after a write-off, a connected newcomer does not wait for mates that were on the write-off and have been silent for its first 4.5 seconds.
+With mail flowing, the survivors also take two epochs to deal their rows.
 
-The first form of the fix held for every member. A model that had not written it saw that a member with a replaced disk would then be ready too early.
+**Fix.** One who joins in the version after a write-off does not wait for the hand-over, as at 255bbc7b. `growth` then passed three runs of three.
 
-**Cost.** If such a mate comes back later, the newcomer has been ready before it had that mate's reports. That was already so after the stall.
+**A wrong guess.** The first fix only stopped waiting for silent mates. It passed the ambush, which has no mail, and failed all eight runs on real processes.
+
+**Cost.** In that one version, a newcomer's `ready` does not say that the hand-over is over. An operator who replaces disks by it can lose reports. **That is open.**
 
 **Test.** `TestANewcomerAfterAnExodusIsReadyInItsFirstEpochThoughSomeStayAway`.
