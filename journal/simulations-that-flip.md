@@ -12,6 +12,8 @@ The simulations of overload repeat exactly, but any change to the core redraws t
 | `TestSlowCampaignsAreListed/56` | three peers were stale in a listing's epoch | not traced | **nothing** |
 | `TestASliceListsDrawnClaims` | an item was never listed | it had a stranded holder, and had formerly been drawn again | [more resends, and a longer watch for such items](resends.md#a-stranded-item-in-the-slice) |
 | `TestThinLinesStayCurrentWhileFastPeersListAFlood` | a peer was stale for 5.1 s, where 5 are allowed | M240, redrawn by the change below | **nothing,** but for keeping that change to crowded machines |
+| `TestSeedsWithTooFewLinks/28445` | a restarted peer was current 0.2 s too late | the lab's liars denied a loss that they had signed, so their word was ignored. That redrew this seed, and N51's, which passed | the liars keep to that date. Both seeds are as they were, this one with **60 ms to spare** |
+| `TestAFloodThatIsAimedAtACommitteeHoldsItsItemsUpOnlyBriefly` | an item took 51 s, where 30 are allowed | a longer horizon had drawn other committees. Not traced further | went back to the scene of 4eeaf1a6, where it takes 23 s. **The other draw is an open bug** |
 | `TestTheSeedWithOneSoundWitnessTooFew` | it was marked for U19, and passed | its seed no longer shows that limit | removed its mark. Another seed still shows it |
 
 No other limit, and no load or seed, was changed. But those with "nothing" pass today by luck, and show bugs that are open. [The one budget](one-budget.md) should be judged on many seeds of them.

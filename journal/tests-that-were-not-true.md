@@ -48,7 +48,7 @@ A model that had not written them read each test whose judgement changed. It ran
 
 | test | what it found | what we did |
 |---|---|---|
-| the slice's longer watch for stranded items | No other item gains time. But the longer horizon had moved the load to the next epoch's jury | the load is on the jury that sits again |
+| the slice's longer watch for stranded items | No other item gains time. But the longer horizon had moved the load to the next epoch's jury | the committees are chosen as before |
 | the account of what is owed | It is stricter. Tests that only ask for no violation do not print it, and a stale ending is called "had no time" | corrected the manual. **Both faults are open** |
 | the mail tests | As strict. Those of rewritten mail need the guide's optional line, so the default setup has lost that check | nothing. It is M69 |
 | the authority's clock | As strict on signing. The doubt is checked only at the end, at one authority | nothing |
