@@ -7,6 +7,7 @@ Each file tells how a bug was found, its cause, and what was done about it. Sear
 | code | bug |
 |---|---|
 | X403, X406 | [A sweep moved mail that was allowed by something that its copy had not kept](sweep-moved-mail-allowed-by-what-was-not-kept.md) |
+| W410 | [A newcomer waited for members that had gone in an exodus](a-newcomer-waited-for-members-gone-in-an-exodus.md) |
 | O404 | [An exodus left every tally stale, with no warning](an-exodus-left-tallies-stale-with-no-warning.md) |
 | K312, K344 | [A bystander's word was too easily taken](a-bystanders-word-was-too-easily-taken.md) |
 | L300, L304 | [A checkpoint syncs each file in turn](a-checkpoint-syncs-each-file-in-turn.md) |
@@ -138,7 +139,6 @@ These were closed, or went with the first counting plane, so a file may still ca
 | code | bug |
 |---|---|
 | | [The growth tests took the epoch in an answer for a claim's date](the-growth-test-took-a-claims-epoch-for-its-date.md) |
-| | [A newcomer waited for members that had gone in an exodus](a-newcomer-waited-for-members-gone-in-an-exodus.md) |
 | | [After an outage jurors disagreed on late proofs, and all stayed stale for an epoch](jurors-disagreed-on-late-proofs-after-an-outage.md) |
 | | [A port that a test had found free was in use](a-free-port-was-held-by-a-fork.md) |
 | | [`connect rspamd` gave up on an Rspamd that was starting](connect-gave-up-on-a-starting-rspamd.md) |

@@ -1,6 +1,6 @@
 # A newcomer waited for members that had gone in an exodus
 
-**Fixed.** **Found by** CI's job `growth`, on real processes, once its survivors were current in time.
+**Fixed, at a cost that is open (W410).** **Found by** CI's job `growth`, on real processes, once its survivors were current in time.
 
 A dropped peer came back in the version after a write-off. It was current, but not ready two epochs later. In the ambush it took four.
 
