@@ -51,6 +51,11 @@ func TestAttacksOnStreamsReachHonestPeers(t *testing.T) {
 	isSpotless := func(s plane.Statement) bool {
 		return s.Lost == 0 && s.Rebooted == 0 && slices.Equal(s.Eras, []plane.Era{{Version: 1}})
 	}
+	isSpotlessButForItsTrueLoss := func(s plane.Statement) bool {
+		lost := s.Lost
+		s.Lost = 0
+		return isSpotless(s) && calm.states(func(honest plane.Statement) bool { return honest.Lost == lost })
+	}
 	isFake := func(r plane.Row) bool { return r.HasBody() && r.Report.Item[8] != 0 }
 	flood := trace.Line{Attack: trace.Flood, Count: 600}
 	for _, tc := range []struct {
@@ -69,9 +74,9 @@ func TestAttacksOnStreamsReachHonestPeers(t *testing.T) {
 		}},
 		{"forgeries in honest holders' names", trace.Line{Attack: trace.Frame}, func(s *stage) bool { return s.saying(s.forges, scene.Copies) > 0 }},
 		{"a false Level for an eclipse's victim", trace.Line{Attack: trace.Eclipse, Victims: everyone()}, func(s *stage) bool { return s.states(isSpotless) }},
-		{"a false Level that hides a buried item", trace.Line{Attack: trace.Bury}, func(s *stage) bool { return s.states(isSpotless) }},
+		{"a false Level that hides a buried item", trace.Line{Attack: trace.Bury}, func(s *stage) bool { return s.states(isSpotlessButForItsTrueLoss) }},
 		{"Levels that differ", trace.Line{Attack: trace.Equivocate}, func(s *stage) bool {
-			return s.states(isSpotless) && s.states(func(s plane.Statement) bool { return s.Lost == plane.Never })
+			return s.states(isSpotlessButForItsTrueLoss) && s.states(func(s plane.Statement) bool { return s.Lost == plane.Never })
 		}},
 		{"a false testimony", trace.Line{Attack: trace.Vouch}, func(s *stage) bool { return s.saying(s.tallies(0), scene.Answers) > 0 }},
 		{"cursors that pass withheld rows", trace.Line{Attack: trace.Vouch}, func(s *stage) bool {
