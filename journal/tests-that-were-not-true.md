@@ -56,3 +56,16 @@ A model that had not written them read each test whose judgement changed. It ran
 | a full machine | Its seed passes, and seed 2 does not. A holder that is always pressed never resends, and keeps 65,536 resends at most | nothing. Count it as open, for [the one budget](one-budget.md) |
 
 Another model read [the growth tests' reading of a claim's date](bugs/the-growth-test-took-a-claims-epoch-for-its-date.md). It asks for as many epochs, by the same deadline.
+
+## Tests of 255bbc7b that are gone
+
+| test | successor | as strict? |
+|---|---|---|
+| `TestDrawnClaimsAreCopiedBackAgain` | `TestDrawnClaimsAreHandedOverAgain` | renamed, with the same call |
+| `TestAReportThatWasFiledAheadAsksForNoSecondReceipt` | `TestAReportThatIsHandedOverAsksForNoSecondReceipt` | renamed when its scene was made to play its fault again |
+| `TestARewriteWaitsForADiskThatGivesErrors` | `TestAShelfThatCannotBeReadFailsTheDiskAndLosesNothing` | it asks for the same rewrite, but after a start |
+| `TestAGeneralPowerCutCostsSeconds` | `TestAGeneralPowerCutCostsSecondsUnlessMostDisksMayBeSnapshots` | **no:** it has an exception |
+| `TestTalliesAreBackSecondsAfterAPowerCutFromWhichAllReturn` | `TestTalliesAreBackSecondsAfterOperatorsHaveVouchedForAPowerCut` | **no:** operators must act |
+| `TestAloneCopiesToManyRecipientsAtTwoHostsAreBulk` | `TestAloneCopiesToManyRecipientsAtTwoHostsHintUntilOneIsReported` | **no:** it takes a report |
+
+These six were not in the second reading above. Three checks are also looser than at 255bbc7b. `promise-check` excuses a hold that does not end just after half were out, and takes a receipt under a later version. The lab's luckiest count draws on more versions.

@@ -10,3 +10,5 @@
 We read each other `rm`, `mv`, `cp` and redirection in the manual. Three would have overwritten a site's own files for Rspamd, and now ask or append.
 
 **Test.** `TestNoCommandOfTheManualDeletesOrBorrowsThePackagesFolder` (`e2e/ops`).
+
+**Z309.** The command that reports a whole folder read only `cur`. It now reads `new` too.
